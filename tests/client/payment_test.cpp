@@ -93,29 +93,20 @@ TEST_F(PaymentTest, DoesNotAdoptAPaymentThatHasItsCallersReference) {
   EXPECT_EQ(get_paid_amount(), 5);
 }
 
-TEST_F(PaymentTest, RetryAdoptsOnlyTheFirstAttemptWithItsId) {
-  Payment payment{.recipient = 1, .amount = 5, .reference = ClientReference{{1}}};
-  const Transaction original = pay(payment).transaction;
-  payment.nonce = original.nonce;
-  EXPECT_EQ(pay(payment).transaction, original);
-  payment.attempt_id = get_attempt_id(original);
-  EXPECT_EQ(pay(payment).transaction, original);
-  payment.attempt_id->bytes[0] ^= 1;
-  EXPECT_EQ(get_error_code(send_payment(*client, key, payment)), "possible_duplicate");
-  EXPECT_EQ(get_paid_amount(), 5);
-}
-
-TEST_F(PaymentTest, RetryAdoptsOnlyAnEarlierRetryWithItsId) {
-  Payment payment{
-      .recipient = 1, .amount = 5, .nonce = 0, .reference = ClientReference{{1}}, .attempt_id = AttemptId{{1}}};
-  const Transaction first_retry = pay(payment).transaction;
-  payment.validity *= 2;
-  const SubmissionResult second_retry = pay(payment);
-  EXPECT_TRUE(second_retry.is_repeat);
-  EXPECT_EQ(second_retry.transaction, first_retry);
-  payment.attempt_id = AttemptId{{2}};
-  EXPECT_EQ(get_error_code(send_payment(*client, key, payment)), "possible_duplicate");
-  EXPECT_EQ(get_paid_amount(), 5);
+TEST_F(PaymentTest, ReceiptFromBeforeTheCallIsNoRetry) {
+  const Payment payment{
+      .recipient = 1, .amount = 5, .reference = ClientReference{{1}}, .on_signed = [](const auto&) {}};
+  pay(payment);
+  producer.run_on_producer([](FakeLedger&, ProducerBehavior& behavior) {
+    behavior.find_answer = [](const Query& query) {
+      return std::holds_alternative<AccountsQuery>(query)
+                 ? std::optional<Answer>(AccountsAnswer{.accounts = {Account()}})
+                 : std::nullopt;
+    };
+  });
+  client = producer.create_client();
+  EXPECT_EQ(pay(payment).transaction.nonce, 1);
+  EXPECT_EQ(get_paid_amount(), 10);
 }
 
 TEST_F(PaymentTest, KeepsItsNonceAfterATimeout) {

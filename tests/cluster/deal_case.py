@@ -1,54 +1,30 @@
-"""The base class of tests of deals, and the transactions with which earlier versions sent them."""
+"""The base class of tests of deals: redemptions, and atomic transfers with a cosigner."""
 
 import itertools
 import json
 
-from api_client import call_operation, sign_transactions
-from currency_case import CurrencyCase
+from api_client import call_operation
+from currency_case import LEG_COLUMNS, CurrencyCase
 from harness import wait_until, write_csv
 
 FILE_INDEXES = itertools.count()
-OLD_REFERENCE = b"old".ljust(16, b"\0").hex()
-
-
-def make_cosignatures(account_ids):
-    """Returns the entries that sign_transactions() signs."""
-    return [{"account_id": account_id, "public_key": "00" * 32, "signature": "00" * 64} for account_id in account_ids]
-
-
-def make_old_exchange(wallet, sender):
-    """Returns the operation of DealCase.make_exchange(wallet, "old")."""
-    legs = [{"sender": wallet + 1, "recipient": wallet, "amount": "100"},
-            {"sender": wallet, "recipient": wallet + 1, "amount": "500"}]
-    return {"kind": "atomic_transfer", "legs": legs, "reference": OLD_REFERENCE,
-            "cosignatures": make_cosignatures(sorted({wallet, wallet + 1} - {sender}))}
-
-
-def make_old_redemption(wallet):
-    return {"kind": "redeem", "account_id": wallet, "amount": "400", "reference": OLD_REFERENCE,
-            "cosignatures": make_cosignatures([wallet])}
-
-
-def post_transaction(cluster, transaction):
-    """Submits without the checks of a command, and waits until the nonce is used."""
-    url = cluster.get_node("producer-0")["url"]
-    wait_until("the nonce is used",
-               lambda: call_operation(url, "submitTransaction", transaction, wait="final")[0] in (200, 409))
 
 
 class DealCase(CurrencyCase):
     def create_path(self, suffix):
         return self.get_path(f"deal-{next(FILE_INDEXES)}.{suffix}")
 
-    def make_exchange(self, wallet, reference="deal", step=1):
-        """Returns a command that lowers the balance of `wallet` by 4."""
-        rows = [(wallet + 1, wallet, 1), (wallet, wallet + 1, 5)][::step]
-        legs = write_csv(self.create_path("csv"), ["sender", "recipient", "amount"], rows)
-        return "transfer", "--legs", legs, "--reference", reference
+    def make_legs(self, rows):
+        return "transfer", "--legs", write_csv(self.create_path("csv"), LEG_COLUMNS, rows)
 
-    def make_redemption(self, wallet, reference="deal", issuer=24):
+    def make_exchange(self, wallet, key="deal", step=1, amount=5):
         """Returns a command that lowers the balance of `wallet` by 4."""
-        return "supply", "redeem", "--wallet", wallet, "--amount", 4, "--reference", reference, "--issuer", issuer
+        return *self.make_legs([(wallet + 1, wallet, 1), (wallet, wallet + 1, amount)][::step]), "--idempotency-key", key
+
+    def make_redemption(self, wallet, key=None, issuer=24, amount=4):
+        """Returns a command that lowers the balance of `wallet` by 4."""
+        return ("supply", "redeem", "--wallet", wallet, "--amount", amount, "--issuer", issuer,
+                "--idempotency-key", key or f"wire-{wallet}")
 
     def issue_token(self, wallet):
         path = self.create_path("token")
@@ -58,27 +34,29 @@ class DealCase(CurrencyCase):
     def try_command(self, *arguments, **options):
         return self.cluster.start_command(*arguments, **options).wait_for_result()
 
-    def try_signed_draft(self, command, **options):
-        """Drafts, and signs with every confirmation. Returns the path, or None after a refusal."""
+    def create_draft(self, *arguments, **options):
+        """Returns the path and the review."""
         path = self.create_path("json")
-        review = self.try_command(*command, draft=path)
-        is_signed = review["ok"] and all(
-            self.try_command("transaction", "sign", path, wallet=wallet, nonce=review["nonce"], **options)["ok"]
-            for wallet in review["missing_signers"])
-        return path if is_signed else None
+        return path, self.run_command(*arguments, draft=path, **options)
+
+    def sign_draft(self, path, wallets, **options):
+        """Returns the last review."""
+        return [self.run_command("transaction", "sign", path, wallet=wallet, **options) for wallet in wallets][-1]
+
+    def create_signed_draft(self, command, **options):
+        """Every signer gives the draft's key as its own."""
+        path, review = self.create_draft(*command)
+        self.sign_draft(path, review["missing_signers"], idempotency_key=review["idempotency_key"], **options)
+        return path
 
     def post_draft(self, path):
-        post_transaction(self.cluster, json.loads(path.read_text())["transaction"])
+        """Submits without the checks of a command. Returns the status code once the nonce or attempt is used."""
+        url, transaction = self.cluster.get_node("producer-0")["url"], json.loads(path.read_text())["transaction"]
+        return wait_until("the transaction is final", lambda: {
+            call_operation(url, "submitTransaction", transaction, wait="final")[0]} & {200, 409}).pop()
 
     def assert_refused(self, code, *arguments, **options):
         output = self.try_command(*arguments, **options)
         self.assertFalse(output["ok"], output)
         self.assert_error(output, code)
         return output["error"]["message"]
-
-    def apply_brokered_deal(self, nonce=5):
-        """Applies a deal of wallet 10 that wallet 12 sends. Returns a command that repeats it with `nonce`."""
-        operation = make_old_exchange(10, 12) | {"legs": [{"sender": 10, "recipient": 11, "amount": "400"}],
-                                                 "cosignatures": make_cosignatures([10])}
-        post_transaction(self.cluster, *sign_transactions(self.cluster, [(12, 900, operation)]))
-        return "transfer", "--legs", self.write_legs([(10, 11, 4)]), "--reference", "old", "--nonce", nonce

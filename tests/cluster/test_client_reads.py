@@ -10,7 +10,6 @@ import threading
 import time
 
 from harness import TIMEOUT_SECONDS, ClusterTestCase, write_csv
-from known_failure import expect_known_failure
 
 LINK_BYTES_PER_SECOND = 250_000
 
@@ -85,5 +84,4 @@ class ClientReadTest(ClusterTestCase):
         interval_ms, validity_seconds = 10, 3600
         cluster = self.workspace.start_cluster(set=f"producer.block_interval_ms={interval_ms}")
         review = cluster.transfer(1, 2, "1", draft=self.get_path("draft.json"), valid_for=validity_seconds)
-        with expect_known_failure("a draft from an idle chain expires early if blocks then come faster than 50 ms"):
-            self.assertGreaterEqual(int(review["expiry_height"]) * interval_ms, validity_seconds * 1000)
+        self.assertGreaterEqual(int(review["expiry_height"]) * interval_ms, validity_seconds * 1000)

@@ -9,7 +9,7 @@ from harness import SMALL_CLUSTER, run_command, wait_until, write_csv
 
 
 class CurrencyTest(CurrencyCase):
-    shared_cluster_options = SMALL_CLUSTER
+    shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "ids"}
 
     def test_exchange_applies_all_legs_once_or_none(self):
         key_file, provider, recipient = self.open_wallets("JPY:0", "20000")
@@ -17,7 +17,7 @@ class CurrencyTest(CurrencyCase):
         self.assert_error(self.run_command("transfer", legs=legs, expected_exit_code=1), "wrong_key", str(provider))
         receipt_file = self.get_path("exchange-receipt.json")
         paid = self.run_command("transfer", legs=legs, key_file=key_file, receipt=receipt_file)
-        repeated = self.run_command("transfer", legs=legs, key_file=key_file, nonce=paid["nonce"])
+        repeated = self.run_command("transfer", legs=legs, key_file=key_file, idempotency_key=paid["idempotency_key"])
         self.assertEqual(repeated, paid)
         self.assertEqual(self.cluster.verify_receipt(receipt_file)["operation"], paid["operation"])
         failed = self.run_command("transfer", legs=legs, key_file=key_file, expected_exit_code=1)
@@ -59,17 +59,17 @@ class CurrencyTest(CurrencyCase):
     def test_parties_sign_copies_of_a_draft(self):
         draft, copy = self.get_path("draft.json"), self.get_path("copy.json")
         legs = self.write_legs([[30, 31, "1.00"], [31, 32, "2.00"], [32, 33, "4.00"]])
-        review = self.run_command("transfer", legs=legs, reference="deal", draft=draft)
+        review = self.run_command("transfer", legs=legs, idempotency_key="deal", draft=draft)
         self.assertEqual(review["missing_signers"], [31, 32, 30])
         self.assertEqual(review["postings"][1], "2.00 USD from wallet 31 to wallet 32")
         shutil.copy(draft, copy)
-        for wallet, code in ((30, "cosignature_missing"), (33, "not_a_signer")):
-            self.assert_error(self.run_command("transaction", "sign", draft, wallet=wallet, expected_exit_code=1), code)
-        self.run_command("transaction", "sign", draft, wallet=31, digest=review["digest"])
-        self.run_command("transaction", "sign", copy, wallet=32, offline=True)
+        sign = "transaction", "sign", "--idempotency-key", "deal"
+        self.assert_error(self.run_command(*sign, draft, wallet=33, expected_exit_code=1), "not_a_signer")
+        self.run_command(*sign, draft, wallet=31, digest=review["digest"])
+        self.run_command(*sign, copy, wallet=32, offline=True)
         self.assert_error(self.run_command("transaction", "submit", draft, expected_exit_code=1), "signature_missing")
         self.cluster.transfer(30, 34, "1")
-        self.run_command("transaction", "sign", draft, copy, wallet=30)
+        self.run_command(*sign, draft, copy, wallet=30)
         self.assertEqual(self.run_command("transaction", "submit", draft),
                          self.run_command("transaction", "submit", draft))
         self.assertEqual(self.get_balance(33), "1000004.00")

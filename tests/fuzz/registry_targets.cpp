@@ -132,6 +132,10 @@ std::vector<Bytes> make_draft_texts() {
 bool run_draft_text(ByteSpan input) {
   Result<TransactionDraft> draft = parse_draft_file(as_string_view(input), get_chain()->chain_id);
   if (!draft) return false;
+  for (const AccountId signer : draft->list_missing_signers())
+    draft->set_public_key(signer, make_test_wallet_key(signer).get_public_key());
+  for (const AccountId signer : draft->list_undeclared_signers())
+    draft->set_public_key(signer, make_test_wallet_key(signer).get_public_key());
   while (!draft->list_missing_signers().empty()) {
     const AccountId signer = draft->list_missing_signers().front();
     const Status status = draft->add_signature(signer, make_test_wallet_key(signer));

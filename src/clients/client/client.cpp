@@ -10,6 +10,7 @@
 
 #include "api/bulk_lookup.hpp"
 #include "base/assert.hpp"
+#include "client/chain_check.hpp"
 #include "client/client_core.hpp"
 #include "net/address.hpp"
 #include "net/host.hpp"
@@ -51,6 +52,10 @@ struct Client::State {
   std::atomic<size_t> in_flight_count = 0;
   std::mutex signing_context_mutex;
   std::optional<SigningContext> signing_context;
+  /// That of the first signing_context.
+  uint64_t first_generation = 0;
+  std::once_flag mismatch_flag;
+  ChainMismatch mismatch;
   std::thread thread;
 
   /// Calls `start` on the protocol thread with a function that takes the value to return.
@@ -222,6 +227,7 @@ Result<RegistryAnswer> Client::prove_registry(std::optional<uint32_t> producer_i
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   const BlockHeader& header = answer->finality.headers.front();
   const std::scoped_lock lock(state_->signing_context_mutex);
+  if (!state_->signing_context) state_->first_generation = answer->proof.registry.get_generation();
   if (!state_->signing_context || header.height > state_->signing_context->height)
     state_->signing_context = {header.height, answer->proof.registry.get_generation(), header.timestamp_ms};
   return answer;
@@ -244,6 +250,12 @@ Result<PaymentsAnswer> Client::prove_payments(AccountId account_id, std::span<co
 
 Result<FinalityProof> Client::fetch_headers(Height first_height, std::optional<uint32_t> producer_index) {
   return state_->run_query<FinalityProof>(HeadersQuery{first_height}, producer_index);
+}
+
+Result<BlockHeader> Client::fetch_header(Height height) {
+  return state_->run_query<FinalityProof>(HeaderRangeQuery{height, height}, std::nullopt).map([](const auto& proof) {
+    return proof.headers.front();
+  });
 }
 
 Result<StatusAnswer> Client::fetch_status(std::optional<uint32_t> producer_index) {
@@ -320,31 +332,19 @@ Result<Height> Client::choose_expiry_height(Duration validity) {
   return make_error("not_ready", "no producer became ready within {} ms", state_->settings.query_timeout / 1ms);
 }
 
-uint64_t Client::get_connection_count() {
-  return state_->wait_for_callback<uint64_t>(
-      [&](const auto& on_done) { on_done(state_->core->get_connection_count()); });
-}
-
-void Client::limit_submissions(uint64_t connection_count) {
-  state_->host->post([&core = *state_->core, connection_count] { core.limit_submissions(connection_count); });
-}
-
-void Client::stop_submissions() {
-  state_->host->post([&core = *state_->core] { core.stop_submissions(); });
-}
-
-std::map<uint64_t, uint32_t> Client::list_connections() {
-  return state_->wait_for_callback<std::map<uint64_t, uint32_t>>(
-      [&](const auto& on_done) { on_done(state_->core->list_connections()); });
-}
-
-void Client::start_anchor_tracking() {
-  state_->host->post([&core = *state_->core] { core.get_anchor_tracker().start_tracking(); });
-}
-
-std::vector<ChainAnchor> Client::take_anchors() {
-  return state_->wait_for_callback<std::vector<ChainAnchor>>(
-      [&](const auto& on_done) { on_done(state_->core->get_anchor_tracker().take_anchors()); });
+Status Client::check_chain() {
+  const auto* seen_chain = state_->wait_for_callback<const SeenChain*>([&](const auto& on_done) {
+    const ChainGuard& guard = state_->core->get_chain_guard();
+    on_done(guard.has_mismatch() ? &guard.get_seen_chain() : nullptr);
+  });
+  if (seen_chain == nullptr) return {};
+  std::call_once(state_->mismatch_flag, [&] {
+    std::unique_lock lock(state_->signing_context_mutex);
+    const uint64_t generation = state_->first_generation;
+    lock.unlock();
+    state_->mismatch = locate_mismatch(*this, *seen_chain, generation);
+  });
+  return tl::unexpected(state_->mismatch.make_error());
 }
 
 ClientStatistics Client::get_statistics() {

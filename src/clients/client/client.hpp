@@ -76,6 +76,7 @@ class Client {
   Result<PaymentsAnswer> prove_payments(AccountId account_id, std::span<const PaymentId> ids);
   /// Returns one or more final headers, starting exactly at `first_height`.
   Result<FinalityProof> fetch_headers(Height first_height, std::optional<uint32_t> producer_index = {});
+  Result<BlockHeader> fetch_header(Height height);
 
   // Claims of one producer.
 
@@ -102,19 +103,9 @@ class Client {
   /// it is idle. It is based on the median of the producers' executed heights.
   Result<Height> choose_expiry_height(Duration validity);
 
-  // For a caller that must detect a restore of the cluster, which closes every connection.
-
-  /// Returns the number of connections to producers that the client has established, including the closed ones.
-  uint64_t get_connection_count();
-  /// Sends and resends submissions only on the first `connection_count` connections. Queries use all.
-  void limit_submissions(uint64_t connection_count);
-  /// Sends no further submission. The current and all later ones end as `timed_out`.
-  void stop_submissions();
-  /// Returns the producer index of each connection that can take a query, by connection id.
-  std::map<uint64_t, uint32_t> list_connections();
-  /// See AnchorTracker.
-  void start_anchor_tracking();
-  std::vector<ChainAnchor> take_anchors();
+  /// Fails with "chain_mismatch" and the last common height once the client has found that the chain lacks a header
+  /// which it had verified. It then submits nothing further, and its queries read the new chain.
+  Status check_chain();
 
   ClientStatistics get_statistics();
 

@@ -21,13 +21,15 @@ ClientCore::ClientCore(Runtime runtime, const ChainContext& chain, ClientSetting
       // A copy, because callers may keep a context of get_epochs() for longer than the client.
       epochs_(std::make_shared<const ChainContext>(chain), settings_.checkpoint),
       pool_(runtime, chain, settings_),
-      queries_(runtime, settings_, pool_, verifier_, anchors_),
-      submissions_({.runtime = runtime,
-                    .settings = settings_,
-                    .pool = pool_,
-                    .verifier = verifier_,
-                    .anchors = anchors_,
-                    .statistics = statistics_}),
+      guard_(runtime, settings_, epochs_, pool_),
+      verifier_(epochs_,
+                [this](const FinalityProof& proof) {
+                  guard_.record_finality(proof);
+                  stop_after_mismatch();
+                }),
+      queries_(runtime, settings_, pool_, verifier_),
+      submissions_(
+          {.runtime = runtime, .settings = settings_, .pool = pool_, .verifier = verifier_, .statistics = statistics_}),
       follower_({.runtime = runtime,
                  .epochs = epochs_,
                  .timeout = settings_.attempt_timeout,
@@ -62,7 +64,10 @@ ClientStatistics ClientCore::get_statistics() const {
 }
 
 void ClientCore::on_connected(NodeId peer) {
-  if (peer != bootstrap_peer) pool_.set_connected(peer.index, true);
+  if (peer != bootstrap_peer) {
+    pool_.set_connected(peer.index, true);
+    guard_.handle_connection(peer.index);
+  }
   follower_.handle_connection(peer);
 }
 
@@ -70,6 +75,7 @@ void ClientCore::on_disconnected(NodeId peer) {
   follower_.handle_disconnection(peer);
   if (peer == bootstrap_peer) return;
   pool_.set_connected(peer.index, false);
+  guard_.handle_disconnection(peer.index);
   queries_.handle_disconnection(peer.index);
   submissions_.handle_disconnection(peer.index);
 }
@@ -93,38 +99,42 @@ Status ClientCore::record_status(uint32_t producer_index, Status status) {
 }
 
 Status ClientCore::handle_response(uint32_t producer_index, ClientResponse response) {
-  return std::visit(
-      Overloaded{
-          [&](const RefusalNotice& notice) {
-            submissions_.handle_refusals(producer_index, notice);
-            return Status{};
-          },
-          [](const PendingNotice&) { return Status{}; },
-          [&](ReceiptNotice& notice) { return submissions_.handle_receipts(producer_index, std::move(notice)); },
-          [&](QueryResponse& answer) {
-            if (answer.request_id != status_poll_request_id) {
-              return queries_.handle_response(producer_index, std::move(answer));
-            }
-            pool_.record_poll_answer(producer_index, answer.answer);
-            return Status{};
-          },
-      },
-      response);
+  return std::visit(Overloaded{
+                        [&](const RefusalNotice& notice) {
+                          submissions_.handle_refusals(producer_index, notice);
+                          return Status{};
+                        },
+                        [](const PendingNotice&) { return Status{}; },
+                        [&](ReceiptNotice& notice) {
+                          if (!pool_.is_connected(producer_index)) return Status{};
+                          return submissions_.handle_receipts(producer_index, std::move(notice));
+                        },
+                        [&](QueryResponse& answer) {
+                          if (answer.request_id == chain_check_request_id) {
+                            Status status = guard_.handle_answer(producer_index, answer.answer);
+                            stop_after_mismatch();
+                            return status;
+                          }
+                          if (answer.request_id != status_poll_request_id) {
+                            return queries_.handle_response(producer_index, std::move(answer));
+                          }
+                          pool_.record_poll_answer(producer_index, answer.answer);
+                          return Status{};
+                        },
+                    },
+                    response);
+}
+
+void ClientCore::stop_after_mismatch() {
+  if (guard_.has_mismatch()) submissions_.stop_submissions();
 }
 
 void ClientCore::handle_tick() {
   pool_.poll_producers(get_in_flight_count() == 0 && queries_.is_idle());
   follower_.handle_tick();
+  guard_.handle_tick();
   queries_.handle_tick();
   submissions_.handle_tick();
-}
-
-std::map<uint64_t, uint32_t> ClientCore::list_connections() {
-  std::map<uint64_t, uint32_t> connections;
-  for (const uint32_t index : list_candidates()) {
-    if (pool_.is_connected(index)) connections[pool_.get_connection_id(index)] = index;
-  }
-  return connections;
 }
 
 }  // namespace proofledger

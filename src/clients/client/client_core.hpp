@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/chain_guard.hpp"
 #include "client/epoch_follower.hpp"
 #include "client/query_dispatcher.hpp"
 #include "client/submission_tracker.hpp"
@@ -25,14 +26,7 @@ class ClientCore final : public TransportHandler {
   /// See Client::choose_expiry_height(). Returns nothing until ready producers have reported their heights.
   std::optional<Height> choose_expiry_height(Duration validity) const;
 
-  // See the methods of Client.
-  uint64_t get_connection_count() const { return pool_.get_connection_count(); }
-  void limit_submissions(uint64_t connection_count) { submissions_.limit_submissions(connection_count); }
-  void stop_submissions() { submissions_.stop_submissions(); }
-  /// See Client.
-  std::map<uint64_t, uint32_t> list_connections();
-  AnchorTracker& get_anchor_tracker() { return anchors_; }
-
+  const ChainGuard& get_chain_guard() const { return guard_; }
   size_t get_in_flight_count() const { return submissions_.get_in_flight_count(); }
   ClientStatistics get_statistics() const;
   /// The result may be used from any thread.
@@ -46,14 +40,15 @@ class ClientCore final : public TransportHandler {
   Status handle_response(uint32_t producer_index, ClientResponse response);
   /// Penalizes the producer if `status` shows a fault of it, and returns that fault.
   Status record_status(uint32_t producer_index, Status status);
+  void stop_after_mismatch();
   void handle_tick();
 
   const ClientSettings settings_;
   ClientStatistics statistics_;
   EpochHistory epochs_;
-  FinalityVerifier verifier_{epochs_};
-  AnchorTracker anchors_;
   ProducerPool pool_;
+  ChainGuard guard_;
+  FinalityVerifier verifier_;
   QueryDispatcher queries_;
   SubmissionTracker submissions_;
   EpochFollower follower_;

@@ -119,6 +119,7 @@ class Payer::Run {
     PROOFLEDGER_RETURN_IF_ERROR(transactions);
     Result<std::vector<SubmissionResult>> results = payer_.client_.submit_and_wait(*transactions);
     PROOFLEDGER_RETURN_IF_ERROR(results);
+    PROOFLEDGER_RETURN_IF_ERROR(payer_.client_.check_chain());
     std::vector<Step> stale_steps;
     for (size_t offset = 0; offset < steps.size(); ++offset) {
       Step step = steps[offset];
@@ -130,7 +131,7 @@ class Payer::Run {
         if (stale_steps.empty()) repeat_cause_ = describe_missing_receipt(result);
         stale_steps.push_back(step);
       } else {
-        results_[step.index].error = describe_missing_receipt(result);
+        results_[step.index] = {.receipt = result, .error = describe_missing_receipt(result)};
       }
     }
     if (stale_steps.empty()) return {};
@@ -223,6 +224,7 @@ Result<std::vector<PaymentResult>> Payer::look_up_payments(std::span<const Payme
   for (size_t index = 0; index < ids.size(); ++index) {
     if (results[index].is_imported) PROOFLEDGER_RETURN_IF_ERROR(fetch_original(client_, ids[index], results[index]));
   }
+  PROOFLEDGER_RETURN_IF_ERROR(client_.check_chain());
   return results;
 }
 

@@ -1,6 +1,5 @@
 #include "client/payment_attempts.hpp"
 
-#include "client/operation_reference.hpp"
 #include "ledger/attempt.hpp"
 
 namespace proofledger {

@@ -3,6 +3,7 @@
 // The rules by which a client follows the attempts of one payment id. They do no I/O; see Payer.
 
 #include "base/result.hpp"
+#include "client/operation_reference.hpp"
 #include "client/submission.hpp"
 
 namespace proofledger {

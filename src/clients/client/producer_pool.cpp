@@ -62,7 +62,7 @@ bool ProducerPool::is_silent(uint32_t index) const {
 
 bool ProducerPool::is_healthy(uint32_t index) const {
   const Producer& producer = producers_[index];
-  return producer.is_connected && is_responsive(index) && (!producer.status || producer.status->is_ready) &&
+  return is_connected(index) && is_responsive(index) && (!producer.status || producer.status->is_ready) &&
          get_time() >= producer.penalty_end_time;
 }
 
@@ -106,7 +106,7 @@ std::vector<Height> ProducerPool::list_heights(Height StatusAnswer::* height) co
   std::vector<Height> heights;
   for (const uint32_t index : indexes_) {
     const auto& status = producers_[index].status;
-    if (status && status->is_ready && is_responsive(index)) heights.push_back((*status).*height);
+    if (status && status->is_ready && is_connected(index) && is_responsive(index)) heights.push_back((*status).*height);
   }
   std::ranges::sort(heights);
   return heights;
@@ -138,10 +138,10 @@ void ProducerPool::penalize(uint32_t index) {
 void ProducerPool::set_connected(uint32_t index, bool is_connected) {
   Producer& producer = producers_[index];
   producer.is_connected = is_connected;
+  producer.is_confirmed = false;
   producer.status.reset();
   producer.silence_start_time.reset();
   if (!is_connected) return;
-  producer.connection_id = ++connection_count_;
   if (!settings_.token.empty()) send_request(index, AuthenticateRequest{settings_.token});
   send_poll(index);
 }

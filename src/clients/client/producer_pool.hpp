@@ -9,8 +9,9 @@
 
 namespace proofledger {
 
-/// The request id of the pool's status polls. Other queries start at 1.
+// The request ids of the pool's status polls and of the ChainGuard. Other queries start at 1.
 inline constexpr uint64_t status_poll_request_id = 0;
+inline constexpr uint64_t chain_check_request_id = UINT64_MAX;
 
 /// The connections of a client, with the health of each producer and the chain heights that they report.
 class ProducerPool {
@@ -25,7 +26,8 @@ class ProducerPool {
 
   /// Returns the indexes of the configured producers. This list and the others are ascending.
   const std::vector<uint32_t>& get_indexes() const { return indexes_; }
-  bool is_connected(uint32_t index) const { return index < producers_.size() && producers_[index].is_connected; }
+  /// Here and below, a connection counts only after confirm_connection().
+  bool is_connected(uint32_t index) const { return index < producers_.size() && producers_[index].is_confirmed; }
   /// Returns false if the producer has left a status poll unanswered, and sent nothing else, for attempt_timeout.
   bool is_responsive(uint32_t index) const;
   /// Returns true after a third of that time.
@@ -53,15 +55,12 @@ class ProducerPool {
   TimePoint get_loss_cutoff_time() const { return loss_detector_.get_cutoff_time(); }
   Duration get_poll_interval() const { return settings_.attempt_timeout / 6; }
 
-  /// Connections have consecutive ids from 1, in the order of their establishment.
-  uint64_t get_connection_id(uint32_t index) const { return producers_[index].connection_id; }
-  uint64_t get_connection_count() const { return connection_count_; }
-
   bool send_request(uint32_t index, const ClientRequest& request);
   /// Avoids the producer for a period that doubles with each repetition.
   void penalize(uint32_t index);
 
   void set_connected(uint32_t index, bool is_connected);
+  void confirm_connection(uint32_t index) { producers_[index].is_confirmed = true; }
   void record_message(uint32_t index);
   void record_poll_answer(uint32_t index, const Answer& answer);
   /// Sends the polls that are due, less often if `is_idle`.
@@ -71,7 +70,7 @@ class ProducerPool {
   struct Producer {
     uint32_t failure_domain = 0;
     bool is_connected = false;
-    uint64_t connection_id = 0;
+    bool is_confirmed = false;
     std::optional<StatusAnswer> status;
     /// When the unanswered poll was sent, or the last message arrived after it.
     std::optional<TimePoint> silence_start_time;
@@ -95,7 +94,6 @@ class ProducerPool {
   std::vector<Producer> producers_;
   LossDetector loss_detector_;
   Height polled_height_ = 0;
-  uint64_t connection_count_ = 0;
   TimePoint last_poll_time_;
   std::optional<TimePoint> first_status_time_;
 };

@@ -142,12 +142,11 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
 }
 
 QueryDispatcher::QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool,
-                                 FinalityVerifier& verifier, AnchorTracker& anchors)
+                                 FinalityVerifier& verifier)
     : scheduler_(runtime.scheduler),
       settings_(settings),
       pool_(pool),
       verifier_(verifier),
-      anchors_(anchors),
       rotation_offset_(static_cast<uint32_t>(runtime.random.draw_uint64())) {}
 
 void QueryDispatcher::start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer) {
@@ -228,7 +227,6 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
   } else if (is_negative(response.answer)) {
     handle_negative_answer(entry, producer_index, std::move(response.answer));
   } else {
-    anchors_.record_answer(pool_.get_connection_id(producer_index), pending.query, response.answer);
     debt_end_time_ = std::max(debt_end_time_, scheduler_.get_time() + compute_debt_duration_max(pending.query));
     finish_query(entry, std::move(response.answer));
   }

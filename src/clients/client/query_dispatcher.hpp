@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "client/anchor_tracker.hpp"
 #include "client/producer_pool.hpp"
 #include "client/receipt_verification.hpp"
 
@@ -23,8 +22,7 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
 /// is the error "answer_unconfirmed". So is an id proof of a failed attempt, and of two such proofs the newer counts.
 class QueryDispatcher {
  public:
-  QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, FinalityVerifier& verifier,
-                  AnchorTracker& anchors);
+  QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, FinalityVerifier& verifier);
 
   /// With `producer_index`, only that producer is asked. Calls `on_answer` exactly once, possibly inside this call.
   void start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer);
@@ -72,7 +70,6 @@ class QueryDispatcher {
   const ClientSettings& settings_;
   ProducerPool& pool_;
   FinalityVerifier& verifier_;
-  AnchorTracker& anchors_;
   QueryMap queries_;
   uint64_t next_request_id_ = status_poll_request_id + 1;
   /// Spreads the first queries of different clients over the producers.

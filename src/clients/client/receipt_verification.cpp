@@ -14,8 +14,9 @@ FinalityVerifier::FinalityVerifier(const ChainContext& chain)
     : verify_certificate_(std::bind_front(verify_quorum_certificate, std::cref(chain))),
       genesis_currencies_(chain.genesis.currencies) {}
 
-FinalityVerifier::FinalityVerifier(const EpochHistory& epochs)
+FinalityVerifier::FinalityVerifier(const EpochHistory& epochs, std::function<void(const FinalityProof&)> on_verified)
     : verify_certificate_(std::bind_front(&EpochHistory::verify_certificate, &epochs)),
+      on_verified_(std::move(on_verified)),
       genesis_currencies_(epochs.get_chain()->genesis.currencies) {}
 
 Status FinalityVerifier::verify_registry(const RegistryAnswer& answer) {
@@ -26,12 +27,18 @@ Status FinalityVerifier::verify_registry(const RegistryAnswer& answer) {
 
 Status FinalityVerifier::verify_finality(const FinalityProof& proof) {
   PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(proof));
+  PROOFLEDGER_RETURN_IF_ERROR(verify_cached_certificate(proof.certificate));
+  if (on_verified_) on_verified_(proof);
+  return {};
+}
+
+Status FinalityVerifier::verify_cached_certificate(const QuorumCertificate& certificate) {
   // The key covers the signature too, so that every accepted proof also verifies without this cache.
-  const Hash key = hash_values(certificate_cache_domain, proof.certificate);
+  const Hash key = hash_values(certificate_cache_domain, certificate);
   if (verified_certificates_.contains(key)) return {};
 
   ++signature_check_count_;
-  PROOFLEDGER_RETURN_IF_ERROR(verify_certificate_(proof.certificate));
+  PROOFLEDGER_RETURN_IF_ERROR(verify_certificate_(certificate));
   verified_certificates_.insert(key);
   eviction_order_.push_back(key);
   if (eviction_order_.size() > cached_certificate_count_max) {

@@ -15,7 +15,8 @@ class FinalityVerifier {
   // The argument must outlive the verifier.
   /// Accepts the certificates of one epoch.
   explicit FinalityVerifier(const ChainContext& chain);
-  explicit FinalityVerifier(const EpochHistory& epochs);
+  /// Passes each verified proof to `on_verified`.
+  explicit FinalityVerifier(const EpochHistory& epochs, std::function<void(const FinalityProof&)> on_verified = {});
 
   Status verify_finality(const FinalityProof& proof);
   /// Verifies inclusion and finality.
@@ -27,7 +28,10 @@ class FinalityVerifier {
   uint64_t get_signature_check_count() const { return signature_check_count_; }
 
  private:
+  Status verify_cached_certificate(const QuorumCertificate& certificate);
+
   std::function<Status(const QuorumCertificate&)> verify_certificate_;
+  std::function<void(const FinalityProof&)> on_verified_;
   std::vector<Currency> genesis_currencies_;
   std::set<Hash> verified_certificates_;
   std::deque<Hash> eviction_order_;

@@ -3,7 +3,7 @@
 namespace proofledger {
 
 const char* get_submission_status_name(SubmissionStatus status) {
-  constexpr std::array names{"final", "conflict", "rejected", "timeout", "before_checkpoint"};
+  constexpr std::array names{"final", "conflict", "rejected", "timeout", "before_checkpoint", "chain_mismatch"};
   return names.at(static_cast<size_t>(status));
 }
 
@@ -21,6 +21,9 @@ Error describe_missing_receipt(const SubmissionResult& result) {
             fmt::format("the receipt for {} precedes the checkpoint, so it is not trusted; retry with the same {} and "
                         "without the checkpoint",
                         subject, transaction.payment ? "key" : "nonce")};
+  }
+  if (result.status == SubmissionStatus::chain_mismatch) {
+    return {"chain_mismatch", fmt::format("the chain has lost a final block, and {} may still execute", subject)};
   }
   return {"timeout",
           fmt::format("no receipt for {} arrived in time{}, and it may still execute", subject,

@@ -31,9 +31,12 @@ enum class SubmissionStatus : uint8_t {
   /// Producers showed a receipt for the nonce from before the pinned checkpoint, which the client does not trust. The
   /// outcome is unknown. Retry with the same nonce only, and without the checkpoint.
   before_checkpoint,
+  /// The chain has lost a block that the client had verified, so the client sends nothing further. The outcome is
+  /// unknown. See Client::check_chain().
+  chain_mismatch,
 };
 
-/// Returns "final", "conflict", "rejected", "timeout" or "before_checkpoint".
+/// Returns "final", "conflict", "rejected", "timeout", "before_checkpoint" or "chain_mismatch".
 const char* get_submission_status_name(SubmissionStatus status);
 
 struct SubmissionResult {

@@ -53,24 +53,19 @@ void SubmissionSender::end_attempt(SubmissionEntry& entry) {
   throttles_.remove_attempt(entry.submission.transaction.sender, *entry.producer_index);
 }
 
-bool SubmissionSender::is_allowed(uint32_t producer_index) const {
-  return pool_.get_connection_id(producer_index) <= connection_id_max_;
-}
-
 bool SubmissionSender::has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const {
-  return is_allowed(producer_index) && links_[producer_index].congestion.can_send(now) &&
-         throttles_.can_send(sender, producer_index);
+  return links_[producer_index].congestion.can_send(now) && throttles_.can_send(sender, producer_index);
 }
 
 bool SubmissionSender::is_available(uint32_t producer_index, TimePoint now) const {
-  return is_allowed(producer_index) && links_[producer_index].congestion.can_send(now) &&
+  return links_[producer_index].congestion.can_send(now) &&
          runtime_.transport.get_queued_size(make_producer_id(producer_index), Channel::client) <=
              transport_queue_size_max;
 }
 
 std::vector<uint32_t> SubmissionSender::list_available_producers(TimePoint now) const {
   std::vector<uint32_t> available =
-      pool_.list_candidates([this](uint32_t index) { return links_[index].awaits_probe() || !is_allowed(index); });
+      pool_.list_candidates([this](uint32_t index) { return links_[index].awaits_probe(); });
   std::erase_if(available, [&](uint32_t index) { return !is_available(index, now); });
   return available;
 }
@@ -116,7 +111,7 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
 }
 
 void SubmissionSender::send_queued_entries() {
-  if (queued_.get_front() == nullptr) return;
+  if (is_stopped_ || queued_.get_front() == nullptr) return;
   const TimePoint now = runtime_.scheduler.get_time();
   std::vector<uint32_t> available = list_available_producers(now);
   auto& throttles = throttles_.get_throttles();
@@ -133,7 +128,7 @@ void SubmissionSender::send_queued_entries() {
 }
 
 void SubmissionSender::send_throttled_entries() {
-  if (throttles_.get_throttles().empty()) return;
+  if (is_stopped_ || throttles_.get_throttles().empty()) return;
   const TimePoint now = runtime_.scheduler.get_time();
   send_backlogs(list_available_producers(now), now);
   // Lanes get equal shares, so the other preferred producers cannot take the share of one that has failed.

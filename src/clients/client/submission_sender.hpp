@@ -20,8 +20,9 @@ class SubmissionSender {
   void delay_entry(SubmissionEntry& entry, Duration delay);
   /// Sends as many queued entries as the producers accept.
   void send_queued_entries();
-  /// See Client::limit_submissions().
-  void limit_submissions(uint64_t connection_count) { connection_id_max_ = connection_count; }
+  /// Sends nothing from now on.
+  void stop_sending() { is_stopped_ = true; }
+  bool is_stopped() const { return is_stopped_; }
 
   /// Sends nothing to the producer for `delay`, and at a lower rate afterwards.
   void throttle_producer(uint32_t producer_index, Duration delay);
@@ -60,7 +61,6 @@ class SubmissionSender {
     bool awaits_probe() const { return is_suspected && (!attempts.is_empty() || hedged_send_time != TimePoint::max()); }
   };
 
-  bool is_allowed(uint32_t producer_index) const;
   bool has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const;
   bool is_available(uint32_t producer_index, TimePoint now) const;
   /// Returns the candidates that accept a new attempt now.
@@ -102,7 +102,7 @@ class SubmissionSender {
   TimePoint last_delivery_time_;
   TimePoint next_reference_time_;
   int64_t next_reference_sequence_ = 0;
-  uint64_t connection_id_max_ = UINT64_MAX;
+  bool is_stopped_ = false;
   /// Makes different clients spread the same senders differently.
   uint32_t routing_offset_;
 };

@@ -38,11 +38,6 @@ void SubmissionTracker::add_submissions(std::span<const Submission> submissions,
   sender_.send_queued_entries();
 }
 
-void SubmissionTracker::stop_submissions() {
-  is_stopped_ = true;
-  sender_.limit_submissions(0);
-}
-
 Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice notice) {
   if (const auto& checkpoint = dependencies_.settings.checkpoint;
       checkpoint && notice.proof.finality.certificate.vote.epoch < checkpoint->epoch) {
@@ -64,8 +59,6 @@ Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice
     const Transaction transaction = *found;
     for (SubmissionEntry* entry : entries) {
       sender_.record_receipt(producer_index, *entry, proof->finality.headers.front().height);
-      dependencies_.anchors.record_block(dependencies_.pool.get_connection_id(producer_index), proof->finality,
-                                         TransactionKey{record.sender, record.first_nonce});
       const bool is_same =
           is_same_operation(entry->submission.transaction.operation, transaction.operation) &&
           (entry->submission.transaction.payment || entry->submission.transaction.nonce == transaction.nonce);
@@ -186,8 +179,9 @@ void SubmissionTracker::handle_disconnection(uint32_t producer_index) {
 
 void SubmissionTracker::handle_tick() {
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
-  while (table_.get_oldest() != nullptr && (is_stopped_ || table_.get_oldest()->deadline <= now)) {
-    finish_entry(*table_.get_oldest(), SubmissionStatus::timed_out);
+  while (table_.get_oldest() != nullptr && (sender_.is_stopped() || table_.get_oldest()->deadline <= now)) {
+    finish_entry(*table_.get_oldest(),
+                 sender_.is_stopped() ? SubmissionStatus::chain_mismatch : SubmissionStatus::timed_out);
   }
   sender_.handle_tick();
   deliver_results();

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "client/anchor_tracker.hpp"
+#include <map>
+
 #include "client/receipt_verification.hpp"
 #include "client/submission_sender.hpp"
 
@@ -14,7 +15,6 @@ class SubmissionTracker {
     const ClientSettings& settings;
     ProducerPool& pool;
     FinalityVerifier& verifier;
-    AnchorTracker& anchors;
     ClientStatistics& statistics;
   };
 
@@ -23,9 +23,8 @@ class SubmissionTracker {
   /// The caller enforces in_flight_count_max.
   void add_submissions(std::span<const Submission> submissions, ResultHandler on_results);
   size_t get_in_flight_count() const { return table_.get_size(); }
-  // See the methods of Client.
-  void limit_submissions(uint64_t connection_count) { sender_.limit_submissions(is_stopped_ ? 0 : connection_count); }
-  void stop_submissions();
+  /// Sends nothing further. The current and all later submissions end as `chain_mismatch`.
+  void stop_submissions() { sender_.stop_sending(); }
 
   /// Fails if the notice does not verify.
   Status handle_receipts(uint32_t producer_index, ReceiptNotice notice);
@@ -58,7 +57,6 @@ class SubmissionTracker {
   SubmissionTable table_;
   SubmissionSender sender_;
   std::vector<ResultGroup> result_groups_;
-  bool is_stopped_ = false;
 };
 
 }  // namespace proofledger

@@ -59,7 +59,7 @@ Result<std::vector<Leg>> convert_legs(RowErrors& errors, const LegsFile& file, c
   for (const auto& [row, currency] : rows) {
     const Result<Amount> amount = AmountParser(currency).read_amount(row->amount, *separator).amount;
     if (!amount) errors.add_error(row->line_number, amount.error());
-    legs.push_back({row->sender, row->recipient, amount.value_or(0)});
+    legs.push_back({row->sender, row->recipient, amount.value_or(0), currency.code});
   }
   return errors.get_status().map([&] { return legs; });
 }

@@ -14,23 +14,19 @@ constexpr size_t window_size = 8192;
 Status send_window(Wallet& wallet, std::vector<SaltAccounts>& operations) {
   const Result<FinalAccount> state = wallet.prove_account();
   PROOFLEDGER_RETURN_IF_ERROR(state);
-  const Result<Height> expiry_height = wallet.choose_expiry_height();
-  PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
   NonceAllocator allocator(state->account);
   std::vector<Transaction> transactions;
   std::map<Nonce, SaltAccounts> unconfirmed_operations;
   for (; !operations.empty() && transactions.size() < window_size; operations.pop_back()) {
     const std::optional<Nonce> nonce = allocator.allocate_nonce();
     if (!nonce) return make_error("nonces_exhausted", "wallet {} has no unused nonce", wallet.get_id());
-    transactions.push_back({.nonce = *nonce, .expiry_height = *expiry_height, .operation = operations.back()});
+    transactions.push_back({.nonce = *nonce, .operation = operations.back()});
     unconfirmed_operations.emplace(*nonce, operations.back());
   }
-  wallet.sign_batch(transactions);
-  const auto results = wallet.get_client().submit_and_wait(transactions);
+  const auto results = wallet.send_batch(std::move(transactions));
   PROOFLEDGER_RETURN_IF_ERROR(results);
   for (const SubmissionResult& result : *results) {
     if (!result.proof) return tl::unexpected(describe_missing_receipt(result));
-    wallet.observe_final_height(result.get_height());
     if (result.status == SubmissionStatus::finalized) unconfirmed_operations.erase(result.transaction.nonce);
   }
   for (const auto& [nonce, operation] : unconfirmed_operations) operations.push_back(operation);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/retry_identity.hpp"
+#include "client/operation_reference.hpp"
 
 namespace proofledger {
 

@@ -9,25 +9,39 @@
 
 namespace proofledger {
 
-/// The cosignatures that are still missing are absent, and the sender's key and signature are zero until it signs.
+/// Every cosigner has an entry. A public key or signature is zero until it is known. A signature covers the public keys
+/// and attempts of all signers, so nobody signs before those are known, and a change of one removes all signatures.
 struct TransactionDraft {
   Hash chain_id;
   Transaction transaction;
+  /// The sender's key, if the transaction has a payment.
+  std::optional<std::string> idempotency_key;
 
+  /// Returns the digest of what the parties agree to. It covers no public key, and no attempt of a cosigner.
+  Hash compute_digest() const;
   /// Returns the accounts that have yet to sign, the sender last.
   std::vector<AccountId> list_missing_signers() const;
-  /// Fails with "not_a_signer", or with "cosignature_missing" if the sender signs before a cosigner.
-  Status add_signature(AccountId account_id, const SigningKey& key);
-  /// Takes the signatures of another copy. Fails if the copies have different keys for one account.
-  Status merge_signatures(const TransactionDraft& other);
+  /// Returns the accounts whose public keys are unknown.
+  std::vector<AccountId> list_undeclared_signers() const;
   /// Returns the public key of each signature that is present.
   std::map<AccountId, PublicKey> list_signer_keys() const;
-  /// Also removes the sender's signature, which covers the cosignatures.
-  void remove_signature(AccountId account_id);
+  /// Returns null unless `account_id` is a cosigner.
+  const Cosignature* find_cosignature(AccountId account_id) const;
+
+  /// Does nothing unless `account_id` is a signer.
+  void set_public_key(AccountId account_id, const PublicKey& key);
+  /// `account_id` must be a cosigner.
+  void set_cosigner_payment(AccountId account_id, const std::optional<PaymentAttempt>& payment);
+  /// Sets the public key, and signs unless another signer's is unknown. Fails with "not_a_signer", or with
+  /// "cosignature_missing" if the sender of a format 1 draft signs before a cosigner.
+  Status add_signature(AccountId account_id, const SigningKey& key);
+  /// Takes the signatures of another copy. Fails if the copies differ in a field that signatures cover.
+  Status merge_signatures(const TransactionDraft& other);
 };
 
 std::string format_draft_file(const TransactionDraft& draft);
-/// Checks the chain id and each signature that is present, but not that the keys are those of the accounts.
+/// Checks the chain id, the idempotency key and each signature that is present, but not that the public keys are those
+/// of the accounts.
 Result<TransactionDraft> parse_draft_file(std::string_view text, const Hash& chain_id);
 
 }  // namespace proofledger

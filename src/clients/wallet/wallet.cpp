@@ -1,9 +1,7 @@
 #include "wallet/wallet.hpp"
 
-#include <future>
 #include <thread>
 
-#include "base/assert.hpp"
 #include "base/hex.hpp"
 #include "client/payment.hpp"
 #include "ledger/nonce_growth.hpp"
@@ -14,7 +12,6 @@ namespace proofledger {
 namespace {
 
 constexpr Duration transaction_validity = 10min;
-constexpr Duration expiry_refresh_interval = 30s;
 constexpr Duration retry_delay = 20ms;
 /// So few used ranges cannot take large_tree_leaf_count leaves.
 constexpr size_t small_tree_range_count_max = 8;
@@ -85,7 +82,8 @@ Result<FinalAccount> Wallet::prove_account(Nonce first_nonce) {
       state = {.height = answer.finality.headers.front().height,
                .account = answer.proof.account,
                .account_count = answer.proof.account_count,
-               .has_genesis_registry = !answer.proof.registry_hash};
+               .has_genesis_registry = !answer.proof.registry_hash,
+               .proof = std::make_shared<const AccountProofAnswer>(answer)};
       return state.height >= observed_height_;
     });
   }));
@@ -230,44 +228,44 @@ Status Wallet::scan_statement(Height first_height, Height last_height,
   return {};
 }
 
-Result<Height> Wallet::choose_expiry_height() {
-  if (!expiry_height_ || std::chrono::steady_clock::now() >= expiry_refresh_time_) {
-    const Result<Height> height = client_.choose_expiry_height(transaction_validity);
-    // The previous height is valid for minutes, so a short outage does not end a payout.
-    if (!height && !expiry_height_) return height;
-    if (height) expiry_height_ = *height;
-    expiry_refresh_time_ = std::chrono::steady_clock::now() + expiry_refresh_interval;
+Result<std::vector<SubmissionResult>> Wallet::send_batch(std::vector<Transaction> transactions) {
+  const Result<Height> expiry_height = client_.choose_expiry_height(transaction_validity);
+  PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
+  const Result<SigningContext> context = client_.get_signing_context();
+  PROOFLEDGER_RETURN_IF_ERROR(context);
+  for (Transaction& transaction : transactions) {
+    transaction.sender = account_id_;
+    transaction.expiry_height = *expiry_height;
+    transaction.format = TransactionFormat::version_2;
+    transaction.generation = context->generation;
   }
-  return *expiry_height_;
-}
-
-void Wallet::sign_batch(std::span<Transaction> transactions) const {
-  PROOFLEDGER_ASSERT(key_, "wallet {} was opened without a key", account_id_);
-  for (Transaction& transaction : transactions) transaction.sender = account_id_;
-  sign_transactions(transactions, client_.get_chain().chain_id, std::vector(transactions.size(), key_->get_seed()));
-}
-
-Transaction Wallet::sign_operation(const Operation& operation, Nonce nonce, Height expiry_height) const {
-  Transaction transaction{.nonce = nonce, .expiry_height = expiry_height, .operation = operation};
-  sign_batch({&transaction, 1});
-  return transaction;
-}
-
-Result<SubmissionResult> Wallet::send_operation(const Operation& operation, Nonce nonce,
-                                                std::optional<Height> expiry_height) {
-  Result<SubmissionResult> result =
-      (expiry_height ? *expiry_height : choose_expiry_height()).and_then([&](Height height) {
-        return sign_and_submit(client_, key_.value(), {account_id_, nonce, height, operation});
-      });
-  PROOFLEDGER_RETURN_IF_ERROR(result);
-  if (!result->proof) return tl::unexpected(describe_missing_receipt(*result));
-  observe_final_height(result->get_height());
-  return result;
+  sign_transactions(transactions, client_.get_chain().chain_id,
+                    std::vector(transactions.size(), key_.value().get_seed()));
+  Result<std::vector<SubmissionResult>> results = client_.submit_and_wait(transactions);
+  PROOFLEDGER_RETURN_IF_ERROR(results);
+  PROOFLEDGER_RETURN_IF_ERROR(client_.check_chain());
+  for (const SubmissionResult& result : *results) {
+    if (result.proof) observe_final_height(result.get_height());
+  }
+  return results;
 }
 
 Result<SubmissionResult> Wallet::send_new_operation(const Operation& operation) {
-  return send_with_unused_nonce(client_, account_id_, /*requires_own_effect=*/!is_governance_change(operation),
-                                [&](Nonce nonce) { return send_operation(operation, nonce); });
+  Result<SubmissionResult> result = send_with_unused_nonce(client_, account_id_, [&](Nonce nonce) {
+    return client_.choose_expiry_height(transaction_validity)
+        .and_then([&](Height height) {
+          return sign_and_submit(client_, key_.value(), {account_id_, nonce, height, operation});
+        })
+        .map([&](SubmissionResult attempt) {
+          if (attempt.is_repeat && !is_governance_change(operation)) attempt.status = SubmissionStatus::conflict;
+          return attempt;
+        });
+  });
+  PROOFLEDGER_RETURN_IF_ERROR(result);
+  PROOFLEDGER_RETURN_IF_ERROR(client_.check_chain());
+  if (!result->proof) return tl::unexpected(describe_missing_receipt(*result));
+  observe_final_height(result->get_height());
+  return result;
 }
 
 Result<Height> Wallet::rotate_key(const PublicKey& new_key) {
@@ -291,26 +289,17 @@ Result<uint64_t> Wallet::cancel_nonces(NonceRange nonces) {
   const auto cancel_gaps = [&]() -> Result<bool> {
     const Result<NonceSet> unused = prove_unused_nonces(nonces);
     PROOFLEDGER_RETURN_IF_ERROR(unused);
-    const Result<Height> expiry_height = choose_expiry_height();
-    PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
     const Result<FinalAccount> state = prove_account();
     PROOFLEDGER_RETURN_IF_ERROR(state);
-    std::vector<std::future<SubmissionResult>> results;
-    for (const NonceRange& gap : plan_cancellations(state->account, *unused)) {
-      const std::array submissions{Submission{sign_operation(CancelNonces{gap.last}, gap.first, *expiry_height)}};
-      const auto promise = std::make_shared<std::promise<SubmissionResult>>();
-      results.push_back(promise->get_future());
-      PROOFLEDGER_RETURN_IF_ERROR(
-          client_.submit(submissions, [promise](auto group) { promise->set_value(group.front()); }));
-    }
+    std::vector<Transaction> cancellations;
+    for (const NonceRange& gap : plan_cancellations(state->account, *unused))
+      cancellations.push_back({.nonce = gap.first, .operation = CancelNonces{gap.last}});
+    const Result<std::vector<SubmissionResult>> results = send_batch(std::move(cancellations));
+    PROOFLEDGER_RETURN_IF_ERROR(results);
     bool is_complete = true;
-    for (std::future<SubmissionResult>& future : results) {
-      const SubmissionResult result = future.get();
-      if (result.proof) {
-        observe_final_height(result.get_height());
-      } else if (result.refusal != RefusalReason::invalid_fields) {
+    for (const SubmissionResult& result : *results) {
+      if (!result.proof && result.refusal != RefusalReason::invalid_fields)
         return tl::unexpected(describe_missing_receipt(result));
-      }
       const bool is_final = result.status == SubmissionStatus::finalized;
       if (is_final) cancelled_count += get_last_nonce(result.transaction) - result.transaction.nonce + 1;
       is_complete &= is_final;

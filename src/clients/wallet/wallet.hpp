@@ -17,6 +17,7 @@ struct FinalAccount {
   uint32_t account_count = 0;
   /// False once governance has changed the registry, which may then have other currencies.
   bool has_genesis_registry = true;
+  std::shared_ptr<const AccountProofAnswer> proof;
 };
 
 /// From a verified receipt.
@@ -26,7 +27,7 @@ struct FinalTransaction {
   Height height = 0;
 };
 
-/// The blocking operations on one account. Not thread-safe, except for sign_batch().
+/// The blocking operations on one account. Not thread-safe.
 class Wallet {
  public:
   /// Without `key_seed`, the wallet only reads. `timeout` bounds each wait for a producer that lags.
@@ -62,15 +63,11 @@ class Wallet {
   /// Calls `visit` for each entry of the statement of a final, inclusive range. The entries are claims that add up.
   Status scan_statement(Height first_height, Height last_height, const std::function<void(const OutcomeEntry&)>& visit);
 
-  /// Asks a producer at most every 30 s.
-  Result<Height> choose_expiry_height();
-  /// Sets the sender and signs. A list of hundreds costs a fraction of signing each alone.
-  void sign_batch(std::span<Transaction> transactions) const;
-  /// Returns a result with the status `finalized` or `conflict`. After an error, the operation may still execute.
-  Result<SubmissionResult> send_operation(const Operation& operation, Nonce nonce,
-                                          std::optional<Height> expiry_height = {});
+  /// Completes and signs `transactions`, which have their nonces and operations, and returns their results in order.
+  Result<std::vector<SubmissionResult>> send_batch(std::vector<Transaction> transactions);
   /// Sends `operation` with an unused nonce, and moves to another only on a verified receipt of another transaction.
-  /// An equal governance change of another call counts as this one, since a change can execute only once.
+  /// An equal governance change of another call counts as this one, since a change can execute only once. After an
+  /// error, the operation may still execute.
   Result<SubmissionResult> send_new_operation(const Operation& operation);
   /// Returns a final height at which the account has `new_key`.
   Result<Height> rotate_key(const PublicKey& new_key);
@@ -79,7 +76,6 @@ class Wallet {
 
  private:
   Status wait_for_finality(bool accepts_unchanged_account);
-  Transaction sign_operation(const Operation& operation, Nonce nonce, Height expiry_height) const;
   /// Calls `attempt` until it returns true or an error. Fails with "timeout", and names `subject`.
   Status retry_until_timeout(std::string_view subject, const std::function<Result<bool>()>& attempt) const;
 
@@ -90,8 +86,6 @@ class Wallet {
   /// Only its codes and decimal counts are used, which never change.
   Registry registry_;
   Height observed_height_ = 0;
-  std::optional<Height> expiry_height_;
-  std::chrono::steady_clock::time_point expiry_refresh_time_;
 };
 
 }  // namespace proofledger

@@ -2,7 +2,6 @@
 #include "cli/operation_command.hpp"
 #include "payout/legs_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
-#include "wallet/deal_nonce.hpp"
 
 namespace proofledger {
 namespace {
@@ -10,12 +9,11 @@ namespace {
 /// A party's token may cover neither wallet of a leg. The file must then name the currency, which the leg's signer sees
 /// verified.
 Result<Currency> find_leg_currency(const WalletConnection& connection, const LegRow& row) {
-  const auto sender_currency = connection.find_readable_currency(row.sender);
-  PROOFLEDGER_RETURN_IF_ERROR(sender_currency);
-  if (*sender_currency) return **sender_currency;
-  const auto recipient_currency = connection.find_readable_currency(row.recipient);
-  PROOFLEDGER_RETURN_IF_ERROR(recipient_currency);
-  if (*recipient_currency) return **recipient_currency;
+  for (const AccountId account_id : {row.sender, row.recipient}) {
+    const Result<std::optional<FinalAccount>> state = connection.find_readable_account(account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(state);
+    if (*state) return (*state)->currency;
+  }
   const Result<RegistryAnswer> answer = connection.client->prove_registry();
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   for (const Currency& currency : answer->proof.registry.currencies) {
@@ -40,9 +38,10 @@ Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const
   const Result<std::vector<Leg>> legs =
       convert_legs(errors, *file, decimal_separator, std::bind_front(find_leg_currency, std::cref(*connection)));
   if (!legs) return report_invalid_rows({}, legs.error(), errors);
-  const AtomicTransfer transfer{*legs, *reference};
-  if (sender) return run_operation(options, *connection, *sender, transfer);
-  return run_operation(options, *connection, choose_default_sender(transfer, options.nonce), transfer, "--from");
+  return run_operation(options, *connection,
+                       {.sender = sender.value_or(legs->front().sender),
+                        .operation = AtomicTransfer{*legs, *reference},
+                        .sender_option = sender ? "" : "--from"});
 }
 
 }  // namespace proofledger

@@ -25,8 +25,8 @@ Result<Operation> make_operation(const AuthorityOptions& options, const Currency
   if (!options.changes_supply()) return SetFrozen{account_id, options.action == Action::freeze, *reference};
   const Result<Amount> amount = parse_amount_option(options.amount, currency.decimal_count);
   PROOFLEDGER_RETURN_IF_ERROR(amount);
-  if (options.action == Action::issue) return Issue{account_id, *amount, *reference};
-  return Operation(Redeem{account_id, *amount, *reference});
+  if (options.action == Action::issue) return Operation(Issue{account_id, *amount, *reference, {}, currency.code});
+  return Operation(Redeem{account_id, *amount, *reference, {}, currency.code});
 }
 
 Result<CommandOutput> run_action(const AuthorityOptions& options) {
@@ -43,8 +43,8 @@ Result<CommandOutput> run_action(const AuthorityOptions& options) {
                  : find_role_holder(*connection, options.operation, Role::compliance_authority, {});
   }
   PROOFLEDGER_RETURN_IF_ERROR(sender);
-  return run_operation(options.operation, *connection, *sender, *operation,
-                       options.authority ? "" : options.get_sender_option());
+  return run_operation(options.operation, *connection,
+                       {*sender, *operation, options.authority ? "" : options.get_sender_option()});
 }
 
 void add_action_command(CommandLine& command_line, CLI::App& group, Action action, const char* name,

@@ -61,6 +61,14 @@ Result<AccountId> find_role_holder(const WalletConnection& connection, const Ope
                         "a retry must name the sender of its first attempt",
                         sender_option, describe_role(default_assignment));
     }
+    // So does a key. Commands that omit the option share a sender only if it is the same wallet for all time.
+    if (options.key.idempotency_key && holders.size() == 1 && holders.front().account_id != 0) {
+      return make_error(
+          usage_error_code,
+          "--idempotency-key needs {0} unless that is wallet 0, because a key belongs to one wallet and "
+          "the role {1} may move; it is now {0} {2}, but a retry must name the sender of its first attempt",
+          sender_option, describe_role(default_assignment), holders.front().account_id);
+    }
     if (holders.size() == 1) return holders.front().account_id;
     if (!holders.empty()) {
       return make_error(usage_error_code, "{} wallets have the role {}; choose one with {}", holders.size(),

@@ -2,8 +2,8 @@
 
 // What the commands share that send one operation, which several wallets may have to sign.
 
+#include "cli/key_options.hpp"
 #include "cli/submission_report.hpp"
-#include "cli/wallet_session.hpp"
 
 namespace proofledger {
 
@@ -11,15 +11,19 @@ struct OperationOptions {
   /// Its account_id is the wallet that the command names, and its key_file is unused.
   WalletOptions wallet;
   std::vector<std::filesystem::path> key_files;
+  KeyOptions key;
+  /// From --cosigner.
+  std::map<AccountId, std::string> cosigner_keys;
   std::optional<Nonce> nonce;
-  std::optional<AttemptId> attempt_id;
   std::optional<std::string> reference;
   std::filesystem::path receipt_file;
   std::filesystem::path draft_file;
-  uint32_t validity_seconds = 3600;
+  std::optional<uint32_t> validity_seconds;
 };
 
-/// Adds --key-file, --wallet-seed-file, --nonce, --attempt, --reference, --receipt, --draft and --valid-for.
+/// Adds the options of add_key_options() and --nonce.
+void add_identity_options(CLI::App& command, OperationOptions& options);
+/// Also adds --key-file, --wallet-seed-file, --cosigner, --reference, --receipt, --draft and --valid-for.
 void add_operation_options(CLI::App& command, OperationOptions& options);
 
 /// Returns zeros without --reference.
@@ -27,16 +31,28 @@ Result<ClientReference> parse_reference_option(const OperationOptions& options);
 /// Parses --amount, which must be positive.
 Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_count);
 
-/// Prints the retry options of the signed `transaction`, and stores their attempt id in `submission`.
-void record_attempt(const OperationOptions& options, SubmissionRequest& submission, const Transaction& transaction);
+struct PlannedOperation {
+  AccountId sender = 0;
+  /// Without cosignatures.
+  Operation operation;
+  /// If the command chose `sender` itself, the option with which a retry names it.
+  std::string sender_option;
+  /// Saves a proof if the command has one.
+  std::optional<AccountMode> sender_mode;
+  /// Replaces the search of the key files for the sender's key.
+  std::optional<KeySeed> sender_key;
+  /// With it nothing is sent, but a repeat still returns the original outcome.
+  std::optional<Error> refusal;
+  /// For an outcome that is a failure.
+  std::string failure_message = "the transaction had no effect";
+};
 
-/// Signs `operation` for `sender` and each cosigner, sends it and reports its outcome. With --draft, only writes it.
-/// If the command chose `sender` itself, `sender_option` is the option with which a retry names it.
+/// Signs the operation for its sender and each cosigner, sends it and reports its outcome. With --draft, only writes
+/// it.
 Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
-                                    AccountId sender, const Operation& operation,
-                                    const std::string& sender_option = {});
+                                    const PlannedOperation& plan);
 
-/// Sends the rows of `legs_file` as one atomic transfer. `sender` defaults to choose_default_sender().
+/// Sends the rows of `legs_file` as one atomic transfer. `sender` defaults to that of the first row.
 Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const std::filesystem::path& legs_file,
                                           char decimal_separator, std::optional<AccountId> sender);
 

@@ -1,24 +1,45 @@
 #include "cli/commands.hpp"
-#include "cli/connection_options.hpp"
 #include "cli/receipt_file.hpp"
 #include "cli/receipt_summary.hpp"
+#include "cli/wallet_session.hpp"
+#include "client/chain_check.hpp"
 
 namespace proofledger {
 namespace {
 
 struct VerifyOptions {
   std::filesystem::path receipt_file;
-  ConnectionOptions connection;
+  WalletOptions client;
+  bool is_online = false;
 };
 
 Result<CommandOutput> run_verify(const VerifyOptions& options) {
-  const auto chain = load_client_chain(options.connection);
+  const auto chain = load_client_chain(options.client.connection);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
-  const auto checkpoint = parse_checkpoint_option(options.connection);
+  const auto checkpoint = parse_checkpoint_option(options.client.connection);
   PROOFLEDGER_RETURN_IF_ERROR(checkpoint);
   const Result<Receipt> receipt = load_verified_receipt(options.receipt_file, *chain, *checkpoint);
   PROOFLEDGER_RETURN_IF_ERROR(receipt);
-  return CommandOutput{.json = summarize_receipt(*receipt)};
+  boost::json::object summary = summarize_receipt(*receipt);
+  summary["is_block_confirmed"] = false;
+  const bool requires_chain = options.is_online || !options.client.connection.producer_addresses.empty();
+  if (!requires_chain && options.client.connection.cluster_directory.empty()) return CommandOutput{.json = summary};
+
+  const Result<WalletConnection> connection = connect_wallets(options.client);
+  PROOFLEDGER_RETURN_IF_ERROR(connection);
+  const auto mismatch =
+      compare_with_chain(*connection->client, receipt->proof.finality, receipt->transaction.generation);
+  if (!mismatch && mismatch.error().code == "cluster_unreachable" && !requires_chain) {
+    print_progress("no producer is reachable, so this does not show that the block survived a restore");
+    return CommandOutput{.json = summary};
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(mismatch);
+  if (const std::optional<ChainMismatch>& lost = *mismatch) {
+    return make_failure({{"height", summary["height"]}, {"last_common_height", lost->last_common_height}},
+                        lost->make_error());
+  }
+  summary["is_block_confirmed"] = true;
+  return CommandOutput{.json = summary};
 }
 
 }  // namespace
@@ -26,13 +47,15 @@ Result<CommandOutput> run_verify(const VerifyOptions& options) {
 void add_receipt_commands(CommandLine& command_line) {
   const auto options = std::make_shared<VerifyOptions>();
   CLI::App& command = command_line.add_command(command_line.add_group("receipt", "Work with receipt files"), "verify",
-                                               "Verify a receipt offline against the genesis, and print its outcome",
+                                               "Verify a receipt against the genesis, and print its outcome",
                                                [options] { return run_verify(*options); });
   command.add_option("file", options->receipt_file, "Receipt, as written by transfer --receipt")
       ->required()
       ->type_name("FILE");
-  add_genesis_options(command, options->connection);
-  add_checkpoint_option(command, options->connection);
+  add_connection_options(command, options->client.connection);
+  add_timeout_option(command, options->client);
+  command.add_flag("--online", options->is_online,
+                   "Confirm that the running chain has the block, as --endpoints and a running --cluster do");
 }
 
 }  // namespace proofledger

@@ -3,18 +3,26 @@
 #include "api/batch_json.hpp"
 #include "base/hex.hpp"
 #include "client/submission.hpp"
+#include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 
 boost::json::object summarize_transaction(const Transaction& transaction) {
-  boost::json::object summary{{"nonce", std::to_string(transaction.nonce)}, {"sender", transaction.sender}};
+  boost::json::object summary;
+  if (transaction.payment) {
+    summary = {{"payment_id", format_hex(transaction.payment->id)}, {"attempt", transaction.payment->attempt}};
+  } else if (transaction.nonce != no_nonce) {
+    summary["nonce"] = std::to_string(transaction.nonce);
+  }
+  summary["sender"] = transaction.sender;
   if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
     summary["recipient"] = transfer->recipient;
     summary["amount_minor_units"] = std::to_string(transfer->amount);
+    if (transfer->currency != CurrencyCode()) summary["currency"] = get_currency_code({transfer->currency});
     summary["reference"] = format_hex(transfer->reference);
   } else if (find_membership_change(transaction) == nullptr) {
     summary["operation"] = to_json(transaction.operation);
-    for (const char* name : {"cosignatures", "signatures"}) summary["operation"].as_object().erase(name);
+    for (const char* name : {"cosignatures", "signatures", "ids"}) summary["operation"].as_object().erase(name);
   }
   return summary;
 }
@@ -30,6 +38,7 @@ boost::json::object summarize_receipt(const Receipt& receipt) {
                               {"height", receipt.proof.finality.headers.front().height}};
   const boost::json::object transaction = summarize_transaction(receipt.transaction);
   summary.insert(transaction.begin(), transaction.end());
+  if (opens_account(receipt.transaction, record.outcome)) summary["opened_wallet"] = record.opened_account;
   summary["transaction_hash"] = format_hex(record.transaction_hash);
   return summary;
 }

@@ -6,7 +6,7 @@
 
 namespace proofledger {
 
-/// Returns the sender and nonce, and for a transfer the recipient, the reference and the amount in minor units.
+/// Returns the sender and its nonce or attempt, and the fields of a transfer with its amount in minor units.
 /// Other kinds, apart from a membership change, have their operation without its signatures.
 boost::json::object summarize_transaction(const Transaction& transaction);
 

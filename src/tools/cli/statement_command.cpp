@@ -1,17 +1,14 @@
-#include <fmt/chrono.h>
-
-#include <sstream>
-
 #include "api/utc_time.hpp"
 #include "cli/commands.hpp"
+#include "cli/result_file.hpp"
+#include "cli/statement_rows.hpp"
 #include "cli/wallet_session.hpp"
 #include "csv/csv_reader.hpp"
 #include "csv/spreadsheet_row.hpp"
 #include "files/output_file.hpp"
-#include "ledger/effects.hpp"
-#include "payout/payout_log.hpp"
+#include "files/text_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
-#include "wallet/reference.hpp"
+#include "wallet/statement_balances.hpp"
 #include "wallet/statement_check.hpp"
 
 namespace proofledger {
@@ -24,91 +21,41 @@ constexpr uint32_t first_page_entry_count = 500;
 constexpr std::chrono::nanoseconds page_duration_target = 1s;
 constexpr uint64_t day_ms = 86'400'000;
 
-constexpr std::array<std::string_view, 11> column_names{
-    "time", "height", "kind", "outcome", "counterparty", "amount", "debit", "credit", "balance", "reference", "nonce"};
-using StatementRow = std::array<std::string, column_names.size()>;
-using RowHandler = std::function<Status(const StatementRow&)>;
+using EntryHandler = std::function<Status(const StatementEntry&)>;
 
 struct StatementOptions {
   WalletOptions wallet;
   std::string from;
-  std::string to;
+  /// The value of one of the three options for the end, and its name.
+  std::string end;
+  std::string end_option;
   std::filesystem::path csv_file;
+  std::filesystem::path opening_proof_file;
+  std::filesystem::path closing_proof_file;
 };
 
-/// A date as the end of the range includes that day.
+/// What the entries are read for and checked against.
+struct StatementSource {
+  const WalletSession& session;
+  StatementQuery query;
+  StatementFormatter formatter;
+  std::optional<Amount> proven_opening_balance;
+};
+
+/// A query's end is an inclusive height or an exclusive time. --to includes a height or a date, and excludes a time.
 Result<std::optional<RangeBound>> parse_bound(std::string_view option_name, const std::string& text) {
   if (text.empty()) return std::nullopt;
   if (const Result<uint64_t> height = parse_csv_integer(option_name, text, UINT64_MAX))
-    return RangeBound{RangeBound::Unit::height, *height};
-  const std::optional<uint64_t> time_ms = parse_utc_time(text);
-  if (!time_ms) {
-    return make_error(usage_error_code,
-                      "{} must be a height, a date such as 2027-01-31 or a time such as 2027-01-31T12:00:00Z, got {}",
-                      option_name, quote_field(text));
+    return RangeBound{RangeBound::Unit::height, option_name == "--before" ? std::max<Height>(*height, 1) - 1 : *height};
+  std::optional<uint64_t> time_ms = parse_utc_time(text);
+  const bool is_date = text.find('T') == std::string::npos;
+  if (!time_ms || (option_name == "--through" && !is_date)) {
+    return make_error(usage_error_code, "{} must be a height{} a date such as 2027-01-31{}, got {}", option_name,
+                      option_name == "--through" ? " or" : ",",
+                      option_name == "--through" ? "" : " or a time such as 2027-01-31T12:00:00Z", quote_field(text));
   }
-  const bool includes_day = option_name == "--to" && text.find('T') == std::string::npos;
-  return RangeBound{RangeBound::Unit::time_ms, *time_ms + (includes_day ? day_ms : 0)};
-}
-
-std::string format_time(uint64_t time_ms) {
-  constexpr uint64_t year_9999_end = 253'402'300'799;
-  // gmtime() would apply the leap seconds of the zone in TZ.
-  const std::chrono::sys_seconds time(std::chrono::seconds(std::min(time_ms / 1000, year_9999_end)));
-  const auto day = std::chrono::floor<std::chrono::days>(time);
-  const std::chrono::year_month_day date(day);
-  return fmt::format("{}-{:02}-{:02}T{:%H:%M:%S}Z", static_cast<int>(date.year()), static_cast<unsigned>(date.month()),
-                     static_cast<unsigned>(date.day()), time - day);
-}
-
-/// Returns the other wallets of the postings of `account_id`, separated by spaces.
-std::string format_counterparties(const OutcomeEntry& entry, AccountId account_id) {
-  std::set<AccountId> account_ids;
-  visit_postings(entry.record.sender, entry.operation, [&](const Posting& posting) {
-    if (posting.debited_account == account_id && posting.credited_account)
-      account_ids.insert(*posting.credited_account);
-    if (posting.credited_account == account_id && posting.debited_account) account_ids.insert(*posting.debited_account);
-  });
-  // An issuer or a compliance authority and the wallet that it acts on are each other's counterparty.
-  if (account_ids.empty() && account_id != entry.record.sender) return std::to_string(entry.record.sender);
-  if (account_ids.empty() && find_reference(entry.operation)) {
-    visit_named_accounts({.sender = account_id, .operation = entry.operation}, [&](AccountId named_id) {
-      if (named_id != account_id) account_ids.insert(named_id);
-    });
-  }
-  return fmt::to_string(fmt::join(account_ids, " "));
-}
-
-StatementRow format_entry(const StatementEntry& statement_entry, const WalletSession& session) {
-  const OutcomeEntry& entry = statement_entry.entry;
-  const OutcomeRecord& record = entry.record;
-  const AccountId account_id = session.wallet.get_id();
-  StatementRow row;
-  auto& [time, height, kind, outcome, counterparty, amount, debit, credit, balance, reference, nonce] = row;
-  time = format_time(entry.ledger_time_ms);
-  height = std::to_string(entry.position.height);
-  kind = operation_kind_names.at(entry.operation.index());
-  outcome = get_outcome_name(record.outcome);
-  balance = session.format_amount(statement_entry.balance);
-  nonce = std::to_string(record.first_nonce);
-  if (const int64_t change = statement_entry.change; change != 0) {
-    (change < 0 ? debit : credit) = session.format_amount(std::abs(change));
-  }
-  if (is_log_entry(record.first_nonce, entry.operation)) {
-    kind = "payout_log_entry";
-    outcome = "recorded";
-    return row;
-  }
-  counterparty = format_counterparties(entry, account_id);
-  if (const auto value = find_reference(entry.operation)) reference = format_reference(*value);
-  if (const auto* freezing = find_kind<SetFrozen>(entry.operation)) kind = freezing->is_frozen ? "freeze" : "unfreeze";
-  const auto net_amount = static_cast<int64_t>(sum_postings(record.sender, entry.operation, account_id));
-  if (const auto* transfer = find_kind<Transfer>(entry.operation)) {
-    amount = session.format_amount(transfer->amount);
-  } else if (net_amount != 0) {
-    amount = session.format_amount(net_amount < 0 ? 0 - static_cast<Amount>(net_amount) : net_amount);
-  }
-  return row;
+  if (is_date && (option_name == "--to" || option_name == "--through")) *time_ms += day_ms;
+  return RangeBound{RangeBound::Unit::time_ms, *time_ms};
 }
 
 /// Returns the size of a page that takes page_duration_target, if one of `entry_count` entries took `duration`.
@@ -117,9 +64,10 @@ uint32_t choose_page_size(uint32_t entry_count, std::chrono::nanoseconds duratio
   return static_cast<uint32_t>(std::clamp<int64_t>(scaled_count, first_page_entry_count / 2, page_entry_count_max));
 }
 
-/// Passes each checked entry to `on_row`, and returns the summary.
-Result<boost::json::object> read_statement(const WalletSession& session, StatementQuery query,
-                                           const RowHandler& on_row) {
+/// Passes each checked entry to `on_entry`, and returns the summary.
+Result<boost::json::object> read_statement(const StatementSource& source, const EntryHandler& on_entry) {
+  const WalletSession& session = source.session;
+  StatementQuery query = source.query;
   StatementCheck check(query.account_id);
   Result<StatementAnswer> page;
   std::optional<CoveringRange> covering_range;
@@ -130,20 +78,20 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
     PROOFLEDGER_RETURN_IF_ERROR(page);
     query.entry_count_max = choose_page_size(query.entry_count_max, std::chrono::steady_clock::now() - start_time);
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
-    for (const StatementEntry& entry : page->entries) PROOFLEDGER_RETURN_IF_ERROR(on_row(format_entry(entry, session)));
+    for (const StatementEntry& entry : page->entries) PROOFLEDGER_RETURN_IF_ERROR(on_entry(entry));
     if (page->covering_range) covering_range = page->covering_range;
     estimated_time_count += std::ranges::count_if(
         page->entries, [](const StatementEntry& entry) { return entry.entry.time_range.has_value(); });
     query.cursor = page->next_cursor;
   } while (query.cursor);
 
+  PROOFLEDGER_RETURN_IF_ERROR(session.client->check_chain());
   const bool ends_at_proof = page->last_height == session.state.height;
-  if (ends_at_proof && page->closing_balance != session.state.account.balance) {
-    return make_error("statement_inconsistent", "the closing balance is {}, but a proof shows {}",
-                      session.format_amount(page->closing_balance),
-                      session.format_amount(session.state.account.balance));
-  }
-  // Without --to, the range ends at the proof, which may precede --from.
+  ProvenBalances proven{source.proven_opening_balance};
+  if (ends_at_proof) proven.closing_balance = session.state.account.balance;
+  const Result<bool> is_confirmed = confirm_statement_balances(*session.client, source.query, *page, proven);
+  PROOFLEDGER_RETURN_IF_ERROR(is_confirmed);
+  // Without an end, the range ends at the proof, which may precede --from.
   const bool begins_later = ends_at_proof && page->first_height > page->last_height;
   boost::json::object summary{{"wallet", query.account_id},
                               {"currency", get_currency_code(session.state.currency)},
@@ -152,8 +100,13 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
                               {"is_range_final", page->is_closed && !begins_later},
                               {"opening_balance", session.format_amount(page->opening_balance)},
                               {"closing_balance", session.format_amount(page->closing_balance)},
+                              {"is_opening_balance_proven", proven.opening_balance.has_value()},
                               {"is_closing_balance_proven", ends_at_proof},
                               {"entry_count", check.get_entry_count()}};
+  if (!*is_confirmed) {
+    summary["has_unconfirmed_balance"] = true;
+    print_progress("no proof and no second producer confirms a balance of this statement, so entries may be missing");
+  }
   if (estimated_time_count != 0) summary["estimated_time_count"] = estimated_time_count;
   if (covering_range) {
     summary["covering_first_height"] = covering_range->first_height;
@@ -165,10 +118,9 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
   return summary;
 }
 
-Result<CommandOutput> write_csv_statement(const WalletSession& session, const StatementQuery& query,
-                                          const std::filesystem::path& path) {
+Result<CommandOutput> write_csv_statement(const StatementSource& source, const std::filesystem::path& path) {
   CommandOutput output;
-  PROOFLEDGER_RETURN_IF_ERROR(write_output_file(path, [&](std::ostream& file) {
+  const Status status = write_output_file(path, [&](std::ostream& file) {
     const auto write_row = [&](const auto& fields) -> Status {
       std::string text;
       std::apply([&](const auto&... field) { append_spreadsheet_row(text, {field...}); }, fields);
@@ -176,81 +128,82 @@ Result<CommandOutput> write_csv_statement(const WalletSession& session, const St
       return make_error("file_unwritable", "cannot write {}", path.string());
     };
     file << utf8_byte_order_mark;
-    return write_row(column_names)
-        .and_then([&] { return read_statement(session, query, write_row); })
+    const auto write_entry = [&](const StatementEntry& entry) -> Status {
+      for (const StatementRow& row : source.formatter.format_rows(entry)) PROOFLEDGER_RETURN_IF_ERROR(write_row(row));
+      return {};
+    };
+    return write_row(statement_column_names)
+        .and_then([&] { return read_statement(source, write_entry); })
         .map([&](const boost::json::object& summary) { output.json = summary; });
-  }));
-  return output;
+  });
+  return status.map([&] { return std::move(output); });
 }
 
-std::string format_table(std::span<const StatementRow> rows) {
-  std::array<size_t, column_names.size()> widths{};
-  for (const StatementRow& row : rows) {
-    std::ranges::transform(row, widths, widths.begin(),
-                           [](const std::string& field, size_t width) { return std::max(field.size(), width); });
-  }
-  std::string text;
-  for (const StatementRow& row : rows) {
-    for (size_t index = 0; index < row.size(); ++index)
-      text += fmt::format("{}{:>{}}", index == 0 ? "" : "  ", row[index], widths[index]);
-    text += '\n';
-  }
-  return text;
-}
-
-/// `account_ids` is the result of format_counterparties().
-void add_counterparties(const std::string& account_ids, boost::json::object& entry) {
-  boost::json::array counterparties;
-  std::istringstream stream(account_ids);
-  for (AccountId account_id = 0; stream >> account_id;) counterparties.emplace_back(account_id);
-  if (counterparties.size() == 1) entry["counterparty"] = counterparties.front();
-  entry["counterparties"] = std::move(counterparties);
-}
-
-Result<CommandOutput> print_statement(const WalletSession& session, const StatementQuery& query, bool prints_json) {
+Result<CommandOutput> print_statement(const StatementSource& source, bool prints_json) {
   std::vector<StatementRow> rows(1);
-  std::ranges::copy(column_names, rows.front().begin());
-  Result<boost::json::object> summary = read_statement(session, query, [&](const StatementRow& row) -> Status {
-    if (rows.size() > printed_entry_count_max) {
+  std::ranges::copy(statement_column_names, rows.front().begin());
+  boost::json::array entries;
+  uint64_t entry_count = 0;
+  Result<boost::json::object> summary = read_statement(source, [&](const StatementEntry& entry) -> Status {
+    if (++entry_count > printed_entry_count_max) {
       return make_error("statement_too_large", "the range has over {} entries; narrow it, or give --csv",
                         printed_entry_count_max);
     }
-    rows.push_back(row);
+    if (prints_json) {
+      entries.push_back(source.formatter.format_json(entry));
+    } else {
+      std::ranges::move(source.formatter.format_rows(entry), std::back_inserter(rows));
+    }
     return {};
   });
   PROOFLEDGER_RETURN_IF_ERROR(summary);
   if (!prints_json) return CommandOutput{.text = format_table(rows) + '\n' + format_members(*summary)};
-  boost::json::array& entries = (*summary)["entries"].emplace_array();
-  for (const StatementRow& row : std::span(rows).subspan(1)) {
-    boost::json::object& entry = entries.emplace_back(boost::json::object_kind).get_object();
-    for (size_t index = 0; index < row.size(); ++index) {
-      if (row[index].empty()) continue;
-      if (column_names[index] == "counterparty") {
-        add_counterparties(row[index], entry);
-      } else if (column_names[index] == "height") {
-        entry["height"] = std::stoull(row[index]);
-      } else {
-        entry[column_names[index]] = row[index];
-      }
-    }
-  }
+  (*summary)["entries"] = std::move(entries);
   return CommandOutput{.json = std::move(*summary)};
+}
+
+/// Starts the statement after the proof in `path`, once the chain confirms its block.
+Status apply_opening_proof(const std::filesystem::path& path, StatementSource& source) {
+  const Result<AccountProofAnswer> answer = read_text_file(path).and_then([&](const std::string& text) {
+    return load_balance_proof(*source.session.client, source.query.account_id, text);
+  });
+  if (!answer) return make_error(answer.error().code, "--after-proof {}: {}", path.string(), answer.error().message);
+  source.query.from = RangeBound{RangeBound::Unit::height, answer->finality.headers.front().height + 1};
+  source.proven_opening_balance = answer->proof.account.balance;
+  return {};
 }
 
 Result<CommandOutput> run_statement(const StatementOptions& options, bool prints_json) {
   const auto from = parse_bound("--from", options.from);
   PROOFLEDGER_RETURN_IF_ERROR(from);
-  const auto to = parse_bound("--to", options.to);
-  PROOFLEDGER_RETURN_IF_ERROR(to);
-  if (!options.csv_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.csv_file));
+  const auto end = parse_bound(options.end_option, options.end);
+  PROOFLEDGER_RETURN_IF_ERROR(end);
+  if (!options.csv_file.empty())
+    PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.csv_file, {options.opening_proof_file}));
+  if (!options.closing_proof_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.closing_proof_file));
   const Result<WalletSession> session = open_wallet(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(session);
-  const StatementQuery query{.account_id = options.wallet.account_id,
-                             .from = *from,
-                             .to = to->value_or(RangeBound{RangeBound::Unit::height, session->state.height}),
-                             .entry_count_max = first_page_entry_count};
-  return options.csv_file.empty() ? print_statement(*session, query, prints_json)
-                                  : write_csv_statement(*session, query, options.csv_file);
+  const Result<RegistryAnswer> registry = session->client->prove_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(registry);
+  const AccountId account_id = options.wallet.account_id;
+  StatementSource source{*session,
+                         {.account_id = account_id,
+                          .from = *from,
+                          .to = end->value_or(RangeBound{RangeBound::Unit::height, session->state.height}),
+                          .entry_count_max = first_page_entry_count,
+                          .includes_currencies = true},
+                         {account_id, session->state.currency, registry->proof.registry}};
+  if (!*from && account_id >= session->client->get_chain().genesis.account_count) source.proven_opening_balance = 0;
+  if (!options.opening_proof_file.empty())
+    PROOFLEDGER_RETURN_IF_ERROR(apply_opening_proof(options.opening_proof_file, source));
+  Result<CommandOutput> output =
+      options.csv_file.empty() ? print_statement(source, prints_json) : write_csv_statement(source, options.csv_file);
+  if (output && !options.closing_proof_file.empty()) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        write_result_file(options.closing_proof_file,
+                          format_balance_proof(*session->state.proof, registry->proof.registry.get_generation())));
+  }
+  return output;
 }
 
 }  // namespace
@@ -263,8 +216,23 @@ void add_statement_command(CommandLine& command_line, CLI::App& wallet_group) {
   add_wallet_options(command, options->wallet);
   command.add_option("--from", options->from, "First height, UTC date or UTC time (default: the first block)")
       ->type_name("BOUND");
-  command.add_option("--to", options->to, "Last height, last UTC date, or UTC end time (default: the final height)")
-      ->type_name("BOUND");
+  command.add_option("--after-proof", options->opening_proof_file, "Begin after the proven balance of --save-proof")
+      ->excludes("--from")
+      ->type_name("FILE");
+  std::vector end_options{
+      command.add_option("--save-proof", options->closing_proof_file, "Write the proof of the closing balance")
+          ->type_name("FILE")};
+  for (const auto& [name, description] : {std::pair{"--through", "Last height or UTC date (default: the final height)"},
+                                          {"--before", "First height, UTC date or UTC time to leave out"},
+                                          {"--to", "Like --through, but like --before for a time"}}) {
+    const auto set_end = [options, option_name = name](const std::string& text) {
+      options->end = text;
+      options->end_option = option_name;
+    };
+    CLI::Option* option = command.add_option_function<std::string>(name, set_end, description)->type_name("BOUND");
+    for (CLI::Option* other : end_options) option->excludes(other);
+    end_options.push_back(option);
+  }
   command.add_option("--csv", options->csv_file, "Write the entries to this file, and print only the balances")
       ->type_name("FILE");
 }

@@ -1,15 +1,12 @@
 #include "base/hex.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
-#include "cli/signed_redemptions.hpp"
+#include "cli/key_options.hpp"
 #include "cli/submission_report.hpp"
 #include "cli/transaction_review.hpp"
 #include "client/payment.hpp"
 #include "files/directory_lock.hpp"
 #include "governance/signed_file.hpp"
-#include "ledger/effects.hpp"
-#include "wallet/deal_search.hpp"
-#include "wallet/reference.hpp"
 
 namespace proofledger {
 namespace {
@@ -23,10 +20,12 @@ struct DraftOptions {
   fs::path receipt_file;
   std::string expected_digest;
   std::optional<Nonce> expected_nonce;
+  KeyOptions key;
+  bool omits_key = false;
   bool is_offline = false;
 };
 
-/// Removes each signature whose key is provably not that of its wallet.
+/// Replaces each signer's public key that is provably not that of its wallet, which removes signatures.
 Status remove_foreign_signatures(TransactionDraft& draft, const WalletConnection& connection) {
   for (const auto& [account_id, key] : draft.list_signer_keys()) {
     const Result<std::optional<PublicKey>> account_key = find_readable_key(connection, account_id);
@@ -37,7 +36,7 @@ Status remove_foreign_signatures(TransactionDraft& draft, const WalletConnection
     if (state->account.key == key) continue;
     print_progress(
         fmt::format("ignoring a signature by {}, which is not the key of wallet {}", format_hex(key), account_id));
-    draft.remove_signature(account_id);
+    draft.set_public_key(account_id, state->account.key);
   }
   return {};
 }
@@ -57,10 +56,13 @@ Result<TransactionDraft> load_draft(const DraftOptions& options, const WalletCon
   if (const Operation& operation = draft->transaction.operation; !find_reference(operation)) {
     return make_error("draft_invalid", "no command drafts the kind {}", operation_kind_names.at(operation.index()));
   }
-  const std::string digest = format_hex(compute_cosigned_digest(draft->transaction, draft->chain_id));
+  const std::string digest = format_hex(draft->compute_digest());
   if (!options.expected_digest.empty() && options.expected_digest != digest) {
     return make_error("draft_mismatch", "the digest is {}, expected --digest {}", digest, options.expected_digest);
   }
+  if (options.expected_nonce && draft->transaction.payment)
+    return make_error("draft_mismatch", "the draft has an idempotency key, expected --nonce {}",
+                      *options.expected_nonce);
   if (const Nonce nonce = draft->transaction.nonce; options.expected_nonce.value_or(nonce) != nonce)
     return make_error("draft_mismatch", "the nonce is {}, expected --nonce {}", nonce, *options.expected_nonce);
   return draft;
@@ -82,55 +84,100 @@ Result<CommandOutput> run_review(const DraftOptions& options) {
   });
 }
 
-/// Needs no connection. Refuses a draft that could execute besides another draft of its operation.
-Status check_draft_nonce(const Transaction& transaction, bool is_confirmed) {
-  const bool has_deal = is_deal(transaction);
-  if (has_deal && !find_deal_attempt(transaction)) {
-    return make_error("possible_duplicate",
-                      "this operation and reference do not determine nonce {} of wallet {}, so another draft of them "
-                      "could execute too; draft them again with version 0.2.1 or later, after cancelling that nonce "
-                      "if a copy of this draft has all signatures",
-                      transaction.nonce, transaction.sender);
+/// A counterparty can draft one deal twice, with different keys or nonces. Only a signer's own key prevents that.
+Status check_signer_identity(const DraftOptions& options, const TransactionDraft& draft) {
+  const Transaction& transaction = draft.transaction;
+  const std::optional<std::string>& key = options.key.idempotency_key;
+  const bool is_sender = options.signer.account_id == transaction.sender;
+  if (key && (is_sender ? key != draft.idempotency_key : transaction.format == TransactionFormat::version_1)) {
+    return make_error("draft_mismatch",
+                      "the draft does not have this --idempotency-key for wallet {}; draft it again with that key",
+                      options.signer.account_id);
   }
-  if (is_confirmed || (has_deal ? find_deal_attempt(transaction) == 0U
-                                : list_cosigners(transaction.sender, transaction.operation).empty()))
+  const bool has_counterparty = !get_cosignatures(transaction.operation).empty();
+  if (key || options.expected_nonce || (options.omits_key && !is_sender) ||
+      (!has_counterparty && (transaction.payment || !is_deal(transaction.sender, transaction.operation)))) {
     return {};
+  }
   return make_error(
       "possible_duplicate",
-      "{}, so another draft could execute besides nonce {} of wallet {}; confirm it with --nonce only if "
-      "each other draft of this deal that you signed has this sender and nonce, has failed or has expired",
-      has_deal ? "this is not the first attempt of its operation and reference"
-               : "this draft has a cosigner and no --reference",
-      transaction.nonce, transaction.sender);
+      "another draft of this operation could execute too; give the --idempotency-key that wallet {} has for it. If no "
+      "other draft of it that you signed can execute, {} confirms that instead",
+      options.signer.account_id,
+      !transaction.payment ? fmt::format("--nonce {}", transaction.nonce)
+      : is_sender          ? "the key that \"transaction review\" shows"
+                           : "--without-idempotency-key");
 }
 
-/// `connection` is null for an offline signer.
-Status check_drafted_deal(const DraftOptions& options, const WalletConnection* connection,
-                          const Transaction& transaction) {
-  if (connection == nullptr || !can_repeat_deal(transaction)) return {};
-  return check_deal(*connection->client, transaction, connection->timeout, options.expected_nonce.has_value());
+/// Returns the attempt that the signer's key has open. `connection` is null for an offline signer, who states with
+/// --replace-attempt that the predecessor has failed.
+Result<PaymentAttempt> choose_signer_attempt(const DraftOptions& options, const WalletConnection* connection,
+                                             const TransactionDraft& draft, const KeyOptions& key) {
+  const AccountId account_id = options.signer.account_id;
+  const KeyedPayment payment = key.make_payment(draft.chain_id, account_id, draft.transaction.operation);
+  if (connection == nullptr)
+    return PaymentAttempt{payment.id, static_cast<uint16_t>(key.replaced_attempt ? *key.replaced_attempt + 1 : 0)};
+  const Result<AttemptPlan> attempt =
+      plan_attempt(*connection->client, account_id, payment, account_id != draft.transaction.sender);
+  PROOFLEDGER_RETURN_IF_ERROR(attempt);
+  if (attempt->result) return tl::unexpected(describe_used_key(account_id, *attempt->result));
+  return attempt->payment;
+}
+
+/// Derives a cosigner's attempt from its own key, and checks that of the sender.
+Status apply_signer_key(const DraftOptions& options, const WalletConnection* connection, TransactionDraft& draft) {
+  const AccountId account_id = options.signer.account_id;
+  const bool is_sender = account_id == draft.transaction.sender;
+  KeyOptions key = options.key;
+  if (is_sender) key.idempotency_key = draft.idempotency_key;
+  std::optional<PaymentAttempt> payment;
+  if (key.idempotency_key) {
+    const Result<PaymentAttempt> attempt = choose_signer_attempt(options, connection, draft, key);
+    PROOFLEDGER_RETURN_IF_ERROR(attempt);
+    payment = *attempt;
+  }
+  if (!is_sender) draft.set_cosigner_payment(account_id, payment);
+  if (!is_sender || payment == draft.transaction.payment) return {};
+  return make_error(
+      "attempt_not_open",
+      "the draft has attempt {} of its key, expected {}; sign with the --retry-failed or --replace-attempt "
+      "with which it was drafted, and offline with --replace-attempt",
+      draft.transaction.payment.value().attempt, payment.value().attempt);
 }
 
 Result<CommandOutput> run_sign(const DraftOptions& options) {
+  const AccountId account_id = options.signer.account_id;
   const Result<KeySeed> seed = load_wallet_key(options.signer);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
-  if (!options.is_offline) PROOFLEDGER_RETURN_IF_ERROR(open_signing_wallet(options.signer));
+  if (!options.is_offline) {
+    const Result<WalletSession> session = open_signing_wallet(options.signer);
+    PROOFLEDGER_RETURN_IF_ERROR(session);
+    if (options.key.idempotency_key && session->state.account.mode != AccountMode::ids)
+      return tl::unexpected(make_import_error(account_id));
+  }
   const auto connection = connect_unless_offline(options);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
   const fs::path path = fs::canonical(options.draft_files.front());
   const DirectoryLock lock(path.parent_path());
   Result<TransactionDraft> draft = load_draft(options, connection->get());
   PROOFLEDGER_RETURN_IF_ERROR(draft);
-  PROOFLEDGER_RETURN_IF_ERROR(check_draft_nonce(draft->transaction, options.expected_nonce.has_value()));
-  PROOFLEDGER_RETURN_IF_ERROR(check_drafted_deal(options, connection->get(), draft->transaction));
-  PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(options.signer.account_id, SigningKey(*seed)));
+  const auto previous_keys = draft->list_signer_keys();
+  if (account_id == draft->transaction.sender || draft->find_cosignature(account_id) != nullptr) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_signer_identity(options, *draft));
+    PROOFLEDGER_RETURN_IF_ERROR(apply_signer_key(options, connection->get(), *draft));
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(account_id, SigningKey(*seed)));
   Result<CommandOutput> review = review_transaction(*draft, connection->get());
   PROOFLEDGER_RETURN_IF_ERROR(review);
-  if (const auto* redemption = find_kind<Redeem>(draft->transaction.operation);
-      redemption != nullptr && redemption->account_id == options.signer.account_id)
-    PROOFLEDGER_RETURN_IF_ERROR(
-        record_signed_redemption(options.signer.connection, connection->get(), draft->chain_id, draft->transaction));
   replace_text_file(path, format_draft_file(*draft), Durability::synced);
+  if (const std::vector<AccountId> undeclared = draft->list_undeclared_signers(); !undeclared.empty()) {
+    print_progress(
+        fmt::format("not signed yet: a signature covers every signer's public key, so repeat this command "
+                    "after these wallets have run it: {}",
+                    fmt::join(undeclared, ", ")));
+  } else if (!std::ranges::includes(draft->list_signer_keys(), previous_keys)) {
+    print_progress("the earlier signatures covered another key of this wallet, so their wallets must sign again");
+  }
   return review;
 }
 
@@ -141,49 +188,52 @@ Status check_complete(const TransactionDraft& draft) {
                     fmt::join(missing, ", "));
 }
 
-/// A cosignature by a foreign key would consume the nonce. The keys of an executed draft may have been rotated since.
-Status check_cosigner_keys(TransactionDraft draft, const WalletConnection& connection) {
-  const Transaction& transaction = draft.transaction;
-  if (get_cosignatures(transaction.operation).empty()) return {};
-  const Result<NonceSet> used =
-      connection.make_wallet(transaction.sender).prove_used_nonces({transaction.nonce, transaction.nonce});
-  if (used ? !used->empty() : used.error().code == "forbidden") return {};
-  PROOFLEDGER_RETURN_IF_ERROR(used);
-  return remove_foreign_signatures(draft, connection).and_then([&] { return check_complete(draft); });
-}
-
-/// Fails if an equal draft that is not a retry of `transaction` used its nonce.
-Result<SubmissionResult> submit_draft(Client& client, const Transaction& transaction) {
-  Result<SubmissionResult> result =
-      client.submit_and_wait(transaction).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
-  if (!result || result->status != SubmissionStatus::finalized || result->is_repeat ||
-      result->transaction.expiry_height == transaction.expiry_height) {
-    return result;
+Result<CommandOutput> submit_draft(const SubmissionRequest& request, Client& client, const Transaction& transaction) {
+  PaymentResult payment;
+  if (transaction.payment) {
+    payment = Payer(client, transaction.sender).submit_transaction(transaction);
+    if (!payment.error) return report_payment(request, client, payment);
+  } else {
+    const Result<SubmissionResult> result =
+        client.submit_and_wait(transaction).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
+    PROOFLEDGER_RETURN_IF_ERROR(result);
+    if (result->proof) return report_submission(request, client, *result);
+    PROOFLEDGER_RETURN_IF_ERROR(client.check_chain());
+    payment.error = describe_missing_receipt(*result);
   }
-  return make_error("possible_duplicate",
-                    "another draft of this operation and reference used nonce {} of wallet {} at height {}, with the "
-                    "outcome {}; this draft had no effect",
-                    transaction.nonce, transaction.sender, result->get_height(),
-                    get_outcome_name(result->get_record().outcome));
+  return make_error(payment.error->code,
+                    "{}; to retry without paying twice, submit this file again, or draft it again with {}",
+                    payment.error->message,
+                    transaction.payment ? "its --idempotency-key" : fmt::format("--nonce {}", transaction.nonce));
 }
 
 Result<CommandOutput> run_submit(const DraftOptions& options) {
   const Result<TransactionDraft> draft = load_draft(options, nullptr);
   PROOFLEDGER_RETURN_IF_ERROR(draft.and_then(check_complete));
+  const Transaction& transaction = draft->transaction;
   if (!options.receipt_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file, {options.draft_files.front()}));
   const Result<WalletConnection> connection = connect_wallets(options.signer);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
-  PROOFLEDGER_RETURN_IF_ERROR(check_cosigner_keys(*draft, *connection));
-  PROOFLEDGER_RETURN_IF_ERROR(check_drafted_deal(options, &*connection, draft->transaction));
-  const Result<SubmissionResult> result = submit_draft(*connection->client, draft->transaction);
-  PROOFLEDGER_RETURN_IF_ERROR(result);
-  if (result->proof)
-    return report_submission({draft->transaction.nonce, options.receipt_file}, *connection->client, *result);
-  const Error error = describe_missing_receipt(*result);
-  return make_error(error.code,
-                    "{}; to retry without paying twice, submit this file again, or draft it again with --nonce {}",
-                    error.message, draft->transaction.nonce);
+  const SubmissionRequest request{.sender = transaction.sender,
+                                  .nonce = transaction.nonce,
+                                  .idempotency_key = draft->idempotency_key,
+                                  .makes_new_attempt = transaction.payment && transaction.payment->attempt > 0,
+                                  .receipt_file = options.receipt_file};
+  Status status;
+  if (transaction.format == TransactionFormat::version_1 && !options.expected_nonce &&
+      is_deal(transaction.sender, transaction.operation)) {
+    status = make_error("possible_duplicate",
+                        "an earlier version drafted this deal, and no search for another execution of it remains; "
+                        "draft it again with --idempotency-key, or check the statement and confirm with --nonce {}",
+                        transaction.nonce);
+  } else if (!get_cosignatures(transaction.operation).empty()) {
+    // A cosignature by a foreign key would use the nonce or attempt.
+    TransactionDraft checked = *draft;
+    status = remove_foreign_signatures(checked, *connection).and_then([&] { return check_complete(checked); });
+  }
+  if (status) return submit_draft(request, *connection->client, transaction);
+  return report_earlier_result(request, *connection, transaction, status.error());
 }
 
 }  // namespace
@@ -205,9 +255,12 @@ void add_transaction_commands(CommandLine& command_line) {
   add_connection_options(review, options->signer.connection);
   review.add_flag("--offline", options->is_offline, offline_description);
 
-  CLI::App& sign = add_command("sign", "Add one wallet's signature; the sender signs last", run_sign);
+  CLI::App& sign = add_command("sign", "Add one wallet's signature", run_sign);
   add_wallet_options(sign, options->signer);
   add_signing_options(sign, options->signer);
+  add_key_options(sign, options->key, "The signer's own key for this operation, which then executes once for it");
+  sign.add_flag("--without-idempotency-key", options->omits_key, "Cosign without a key, as a legacy wallet must")
+      ->excludes("--idempotency-key");
   sign.add_flag("--offline", options->is_offline, offline_description);
 
   CLI::App& submit =

@@ -4,6 +4,9 @@
 
 #include "api/batch_json.hpp"
 #include "base/hex.hpp"
+#include "cli/time_text.hpp"
+#include "client/operation_reference.hpp"
+#include "csv/csv_reader.hpp"
 #include "ledger/amount.hpp"
 #include "ledger/effects.hpp"
 #include "payout/spreadsheet_amount.hpp"
@@ -11,17 +14,32 @@
 namespace proofledger {
 namespace {
 
-Result<std::string> describe_posting(const Posting& posting, const WalletConnection* connection) {
-  std::string amount = fmt::format("{} minor units", posting.amount);
+/// A posting of format 1 has the currency of its wallets.
+Result<std::optional<Currency>> find_posting_currency(const Posting& posting, const WalletConnection& connection) {
+  if (posting.currency != CurrencyCode()) {
+    return connection.client->prove_registry().map([&](const RegistryAnswer& answer) {
+      const Currency* currency = answer.proof.registry.find_currency(posting.currency);
+      return currency != nullptr ? std::optional(*currency) : std::nullopt;
+    });
+  }
   for (const std::optional<AccountId>& account_id : {posting.debited_account, posting.credited_account}) {
-    if (connection == nullptr || !account_id) continue;
-    const Result<std::optional<Currency>> result = connection->find_readable_currency(*account_id);
-    PROOFLEDGER_RETURN_IF_ERROR(result);
-    if (const std::optional<Currency>& currency = *result) {
-      amount =
-          fmt::format("{} {}", format_amount(posting.amount, currency->decimal_count), get_currency_code(*currency));
-      break;
-    }
+    if (!account_id) continue;
+    const Result<std::optional<FinalAccount>> state = connection.find_readable_account(*account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(state);
+    if (*state) return (*state)->currency;
+  }
+  return std::nullopt;
+}
+
+Result<std::string> describe_posting(const Posting& posting, const WalletConnection* connection) {
+  const Result<std::optional<Currency>> result =
+      connection != nullptr ? find_posting_currency(posting, *connection) : std::nullopt;
+  PROOFLEDGER_RETURN_IF_ERROR(result);
+  std::string amount = fmt::format("{} minor units", posting.amount);
+  if (const std::optional<Currency>& currency = *result) {
+    amount = fmt::format("{} {}", format_amount(posting.amount, currency->decimal_count), get_currency_code(*currency));
+  } else if (posting.currency != CurrencyCode()) {
+    amount += " of " + escape_field(get_currency_code({posting.currency}));
   }
   const auto format_party = [](const std::optional<AccountId>& account_id) {
     return account_id ? fmt::format("wallet {}", *account_id) : "the issuer";
@@ -46,22 +64,34 @@ Result<std::vector<AccountId>> list_unverified_signers(const TransactionDraft& d
 }  // namespace
 
 Result<std::optional<PublicKey>> find_readable_key(const WalletConnection& connection, AccountId account_id) {
-  const Result<FinalAccount> state = connection.prove_account(account_id);
-  if (!state && state.error().code == "forbidden") return std::nullopt;
-  return state.map([](const FinalAccount& proven) { return std::optional(proven.account.key); });
+  return connection.find_readable_account(account_id).map([](const std::optional<FinalAccount>& state) {
+    return state ? std::optional(state->account.key) : std::nullopt;
+  });
+}
+
+bool is_deal(AccountId sender, const Operation& operation) {
+  return has_caller_reference(operation) &&
+         (find_kind<Redeem>(operation) != nullptr || !list_cosigners(sender, operation).empty());
 }
 
 Result<CommandOutput> review_transaction(const TransactionDraft& draft, const WalletConnection* connection) {
   const Transaction& transaction = draft.transaction;
-  CommandOutput output{.json = {{"digest", format_hex(compute_cosigned_digest(transaction, draft.chain_id))},
-                                {"sender", transaction.sender},
-                                {"nonce", std::to_string(transaction.nonce)},
-                                {"expiry_height", std::to_string(transaction.expiry_height)},
-                                {"operation", to_json(replace_cosignatures(transaction.operation, {}))}}};
+  CommandOutput output{.json = {{"digest", format_hex(draft.compute_digest())}, {"sender", transaction.sender}}};
+  if (transaction.payment) {
+    output.json["idempotency_key"] = escape_field(draft.idempotency_key.value());
+    output.json["attempt"] = transaction.payment->attempt;
+  } else {
+    output.json["nonce"] = std::to_string(transaction.nonce);
+  }
+  output.json["expiry_height"] = std::to_string(transaction.expiry_height);
+  if (transaction.expiry_time_ms != 0) output.json["expiry_time"] = format_utc_time(transaction.expiry_time_ms);
+  output.json["operation"] = to_json(replace_cosignatures(transaction.operation, {}));
   boost::json::object& operation = output.json["operation"].as_object();
   operation.erase("cosignatures");
   operation.erase("legs");
   output.text = format_members(output.json);
+  // Only the text needs the escapes, with which a counterparty's key cannot pass for a further line.
+  if (draft.idempotency_key) output.json["idempotency_key"] = *draft.idempotency_key;
 
   std::vector<Posting> postings;
   visit_postings(transaction.sender, transaction.operation,

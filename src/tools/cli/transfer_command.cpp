@@ -1,7 +1,5 @@
 #include "cli/commands.hpp"
 #include "cli/operation_command.hpp"
-#include "cli/submission_report.hpp"
-#include "client/payment.hpp"
 #include "payout/payout_log.hpp"
 
 namespace proofledger {
@@ -24,16 +22,15 @@ Status check_amount_syntax(const std::string& text, const Genesis& genesis) {
   return tl::unexpected(parse_amount_option(text, genesis.currencies.front().decimal_count).error());
 }
 
-/// `payment` has its sender and recipient.
-Result<CommandOutput> run_plain_transfer(const OperationOptions& options, Payment payment,
+Result<CommandOutput> run_plain_transfer(const OperationOptions& options, AccountId sender_id, AccountId recipient,
                                          const std::string& amount_text) {
   if (options.key_files.size() > 1) return make_error(usage_error_code, "--key-file may be repeated only with --legs");
-  if (options.nonce && is_log_entry(*options.nonce, Transfer{payment.recipient})) {
+  if (options.nonce && is_log_entry(*options.nonce, Transfer{recipient})) {
     return make_error(usage_error_code, "--nonce {} with --to {} would be an entry of the payout log", *options.nonce,
-                      payment.recipient);
+                      recipient);
   }
   WalletOptions sender = options.wallet;
-  sender.account_id = payment.sender;
+  sender.account_id = sender_id;
   if (!options.key_files.empty()) sender.key_file = options.key_files.front();
   const Result<ClientReference> reference = parse_reference_option(options);
   PROOFLEDGER_RETURN_IF_ERROR(reference);
@@ -46,28 +43,20 @@ Result<CommandOutput> run_plain_transfer(const OperationOptions& options, Paymen
 
   const Result<WalletConnection> connection = connect_wallets(sender);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
-  const Result<FinalAccount> state = connection->prove_account(payment.sender);
+  const Result<FinalAccount> state = connection->prove_account(sender_id);
   if (!state && state.error().code == "unknown_account")
     return make_error("unknown_sender", "--from: {}", state.error().message);
   PROOFLEDGER_RETURN_IF_ERROR(state);
   // The currency comes from a verified proof: a false one would scale the amount by a power of ten.
   const Result<Amount> amount = parse_amount_option(amount_text, state->currency.decimal_count);
   PROOFLEDGER_RETURN_IF_ERROR(amount);
-  if (!options.draft_file.empty()) {
-    return run_operation(options, *connection, payment.sender, Transfer{payment.recipient, *amount, *reference});
-  }
-
-  payment.amount = *amount;
-  payment.nonce = options.nonce;
-  if (options.reference) payment.reference = *reference;
-  payment.attempt_id = options.attempt_id;
-  const std::string failure_message = fmt::format("the transfer of {} from wallet {} to wallet {} paid nothing",
-                                                  amount_text, payment.sender, payment.recipient);
-  SubmissionRequest submission{options.nonce, options.receipt_file, failure_message};
-  payment.on_signed = std::bind_front(record_attempt, std::cref(options), std::ref(submission));
-  const Result<SubmissionResult> result = send_payment(*connection->client, SigningKey(*key_seed), payment);
-  PROOFLEDGER_RETURN_IF_ERROR(result);
-  return report_submission(submission, *connection->client, *result);
+  return run_operation(options, *connection,
+                       {.sender = sender_id,
+                        .operation = Transfer{recipient, *amount, *reference, state->currency.code},
+                        .sender_mode = state->account.mode,
+                        .sender_key = *key_seed,
+                        .failure_message = fmt::format("the transfer of {} from wallet {} to wallet {} paid nothing",
+                                                       amount_text, sender_id, recipient)});
 }
 
 Result<CommandOutput> run_transfer(const TransferOptions& options) {
@@ -79,8 +68,7 @@ Result<CommandOutput> run_transfer(const TransferOptions& options) {
   if (!options.sender || !options.recipient || !options.amount) {
     return make_error(usage_error_code, "--from, --to and --amount are required without --legs");
   }
-  return run_plain_transfer(options.operation, {.sender = *options.sender, .recipient = *options.recipient},
-                            *options.amount);
+  return run_plain_transfer(options.operation, *options.sender, *options.recipient, *options.amount);
 }
 
 }  // namespace
@@ -92,8 +80,7 @@ void add_transfer_command(CommandLine& command_line) {
                                [options] { return run_transfer(*options); });
   command
       .add_option("--from", options->sender,
-                  "Sender's id or address; with --legs, the wallet whose nonce is used (default: the first row's, "
-                  "or the lowest debited one with --reference)")
+                  "Sender's id or address; with --legs, the wallet that sends them (default: the first row's)")
       ->transform(make_address_parser())
       ->type_name("ID");
   command.add_option("--to", options->recipient, "Recipient's id or address")

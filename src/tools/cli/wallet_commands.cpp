@@ -1,10 +1,8 @@
-#include "api/json.hpp"
 #include "base/hex.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
+#include "cli/operation_command.hpp"
 #include "cli/receipt_summary.hpp"
-#include "cli/result_file.hpp"
-#include "cli/wallet_session.hpp"
 #include "files/key_file.hpp"
 #include "ledger/address.hpp"
 #include "payout/payout_log.hpp"
@@ -17,16 +15,17 @@ namespace {
 constexpr uint64_t cancelled_nonce_count_max = uint64_t{1} << 32;
 
 struct OpeningOptions {
-  WalletOptions registrar;
+  /// Its wallet is the registrar.
+  OperationOptions operation;
   std::string public_key;
   std::filesystem::path owner_key_file;
   std::string currency;
-  std::optional<Nonce> nonce;
 };
 
 struct StatusOptions {
   WalletOptions wallet;
-  Nonce nonce = 0;
+  std::optional<Nonce> nonce;
+  std::optional<std::string> idempotency_key;
   std::filesystem::path receipt_file;
 };
 
@@ -47,9 +46,9 @@ Result<PublicKey> load_owner_key(const OpeningOptions& options) {
                     "either --owner-key-file or --public-key, with the output of \"key show\", is required");
 }
 
-Result<CurrencyCode> choose_currency(const std::string& code, const WalletSession& session) {
-  if (code.empty()) return session.state.currency.code;
-  const Result<RegistryAnswer> answer = session.client->prove_registry();
+Result<CurrencyCode> choose_currency(const std::string& code, Client& client, const FinalAccount& registrar) {
+  if (code.empty()) return registrar.currency.code;
+  const Result<RegistryAnswer> answer = client.prove_registry();
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   for (const Currency& currency : answer->proof.registry.currencies) {
     if (get_currency_code(currency) == code) return currency.code;
@@ -58,42 +57,40 @@ Result<CurrencyCode> choose_currency(const std::string& code, const WalletSessio
                     quote_field(code));
 }
 
-Result<SubmissionResult> send_opening(WalletSession& session, const OpenAccount& opening, std::optional<Nonce> nonce) {
-  Wallet& registrar = session.wallet;
-  Status status = registrar.check_key(session.state.account);
-  if (status && !session.state.account.is_registrar)
-    status = make_error("not_registrar", "wallet {} is not a registrar", registrar.get_id());
-  if (!nonce) return status.and_then([&] { return registrar.send_new_operation(opening); });
-  return status ? registrar.send_operation(opening, *nonce)
-                : find_earlier_result(registrar, {registrar.get_id(), *nonce, 0, opening}, status.error());
-}
-
 Result<CommandOutput> run_opening(const OpeningOptions& options) {
+  const WalletOptions& registrar = options.operation.wallet;
   const Result<PublicKey> owner_key = load_owner_key(options);
   PROOFLEDGER_RETURN_IF_ERROR(owner_key);
-  Result<WalletSession> session = load_wallet_key(options.registrar).and_then([&](const KeySeed& seed) {
-    return open_wallet(options.registrar, seed);
-  });
-  PROOFLEDGER_RETURN_IF_ERROR(session);
-  const Result<CurrencyCode> currency = choose_currency(options.currency, *session);
+  const Result<KeySeed> seed = load_wallet_key(registrar);
+  PROOFLEDGER_RETURN_IF_ERROR(seed);
+  const Result<WalletConnection> connection = connect_wallets(registrar);
+  PROOFLEDGER_RETURN_IF_ERROR(connection);
+  const Result<FinalAccount> state = connection->prove_account(registrar.account_id);
+  PROOFLEDGER_RETURN_IF_ERROR(state);
+  const Result<CurrencyCode> currency = choose_currency(options.currency, *connection->client, *state);
   PROOFLEDGER_RETURN_IF_ERROR(currency);
 
-  const Result<SubmissionResult> result = send_opening(*session, {*owner_key, *currency}, options.nonce);
-  PROOFLEDGER_RETURN_IF_ERROR(result);
-  if (result->status == SubmissionStatus::conflict) {
-    return make_error("nonce_conflict", "a different transaction used the --nonce of wallet {}",
-                      options.registrar.account_id);
+  PlannedOperation plan{.sender = registrar.account_id,
+                        .operation = OpenAccount{*owner_key, *currency},
+                        .sender_mode = state->account.mode,
+                        .sender_key = *seed,
+                        .failure_message = "no wallet was opened"};
+  if (const Status status = connection->make_wallet(plan.sender, *seed).check_key(state->account); !status) {
+    plan.refusal = status.error();
+  } else if (!state->account.is_registrar) {
+    plan.refusal = {"not_registrar", fmt::format("wallet {} is not a registrar", plan.sender)};
   }
-  report_repeat(*result);
-  const OutcomeRecord& record = result->get_record();
-  if (record.outcome != Outcome::applied)
-    return make_error(ErrorCode::from_name(get_outcome_name(record.outcome)), "no wallet was opened");
-  return CommandOutput{.json = {{"wallet", record.opened_account},
-                                {"address", format_address(record.opened_account)},
-                                {"currency", get_currency_code({*currency})},
-                                {"public_key", format_hex(*owner_key)},
-                                {"height", result->get_height()},
-                                {"nonce", std::to_string(record.first_nonce)}}};
+  Result<CommandOutput> output = run_operation(options.operation, *connection, plan);
+  if (!output || !output->is_success) return output;
+  const auto account_id = output->json.at("opened_wallet").to_number<AccountId>();
+  boost::json::object summary{{"wallet", account_id},
+                              {"address", format_address(account_id)},
+                              {"currency", get_currency_code({*currency})},
+                              {"public_key", format_hex(*owner_key)}};
+  for (const char* name : {"status", "outcome", "height", "nonce", "idempotency_key", "attempt"}) {
+    if (const boost::json::value* value = output->json.if_contains(name)) summary[name] = *value;
+  }
+  return CommandOutput{.json = std::move(summary)};
 }
 
 /// Lists the unused nonces below a used one, apart from those of payouts.
@@ -129,31 +126,66 @@ Result<CommandOutput> run_balance(const WalletOptions& options) {
                {"pending_height", is_newer ? executed->executed_height : state.height},
                {"public_key", format_hex(state.account.key)},
                {"is_frozen", state.account.is_frozen},
+               {"mode", get_account_mode_name(state.account.mode)},
                {"next_nonce", std::to_string(state.account.next_nonce)},
                {"nonce_gaps", *nonce_gaps}}};
 }
 
+/// `summary` has the status `final` if there is a `receipt`.
+Result<CommandOutput> report_status(const StatusOptions& options, const Client& client, boost::json::object summary,
+                                    const std::optional<Receipt>& receipt) {
+  if (!options.receipt_file.empty()) {
+    if (!receipt)
+      return make_failure(std::move(summary), {"receipt_not_found", "--receipt: there is no final outcome"});
+    PROOFLEDGER_RETURN_IF_ERROR(write_receipt_file(options.receipt_file, client, *receipt));
+  }
+  return CommandOutput{.json = std::move(summary)};
+}
+
+Result<CommandOutput> report_nonce_status(const StatusOptions& options, WalletSession& session, Nonce nonce) {
+  const Result<LookupAnswer> answer = session.wallet.look_up_nonce(nonce);
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  if (answer->receipt)
+    return report_status(options, *session.client, summarize_receipt(*answer->receipt), answer->receipt);
+  boost::json::object summary{{"status", answer->pending ? "pending" : "unknown"},
+                              {"nonce", std::to_string(nonce)},
+                              {"unused_at_height", session.state.height}};
+  if (answer->pending)
+    summary["pending_outcome"] = get_displayed_outcome(answer->pending->transaction, answer->pending->outcome);
+  return report_status(options, *session.client, std::move(summary), std::nullopt);
+}
+
+Result<CommandOutput> report_key_status(const StatusOptions& options, const WalletSession& session,
+                                        const std::string& key) {
+  const AccountId account_id = options.wallet.account_id;
+  // Until the import, an unused id does not show that an earlier version has not paid the key.
+  if (session.state.account.mode != AccountMode::ids) return tl::unexpected(make_import_error(account_id));
+  Client& client = *session.client;
+  const Result<PaymentResult> result =
+      Payer(client, account_id)
+          .look_up_payment(derive_payment_id(client.get_chain().chain_id, account_id, key).value());
+  PROOFLEDGER_RETURN_IF_ERROR(result);
+  if (result->status != PaymentState::unused && !result->pending_outcome) {
+    boost::json::object summary = summarize_payment(key, *result);
+    summary["state"] = get_payment_status_name(result->status);
+    return report_status(options, client, std::move(summary), result->receipt.extract_receipt());
+  }
+  boost::json::object summary{{"status", result->pending_outcome ? "pending" : "unknown"},
+                              {"idempotency_key", key},
+                              {"attempt", result->status == PaymentState::unused ? 0 : result->attempt + 1},
+                              {"unused_at_height", result->proof_height}};
+  if (result->pending_outcome) summary["pending_outcome"] = get_outcome_name(*result->pending_outcome);
+  return report_status(options, client, std::move(summary), std::nullopt);
+}
+
 Result<CommandOutput> run_status(const StatusOptions& options) {
+  if (!options.nonce && !options.idempotency_key)
+    return make_error(usage_error_code, "either --idempotency-key or --nonce is required");
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file));
   Result<WalletSession> session = open_wallet(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(session);
-  const Result<LookupAnswer> answer = session->wallet.look_up_nonce(options.nonce);
-  PROOFLEDGER_RETURN_IF_ERROR(answer);
-  if (answer->receipt) {
-    if (!options.receipt_file.empty()) {
-      const std::vector<Handover> handovers = list_receipt_handovers(session->client->get_epochs(), *answer->receipt);
-      PROOFLEDGER_RETURN_IF_ERROR(
-          write_result_file(options.receipt_file, format_receipt_file(*answer->receipt, handovers)));
-    }
-    return CommandOutput{.json = summarize_receipt(*answer->receipt)};
-  }
-  boost::json::object summary{{"status", answer->pending ? "pending" : "unknown"},
-                              {"nonce", std::to_string(options.nonce)},
-                              {"unused_at_height", session->state.height}};
-  if (answer->pending)
-    summary["pending_outcome"] = get_displayed_outcome(answer->pending->transaction, answer->pending->outcome);
-  if (options.receipt_file.empty()) return CommandOutput{.json = std::move(summary)};
-  return make_failure(std::move(summary), {"receipt_not_found", "--receipt: the nonce has no final outcome"});
+  return options.nonce ? report_nonce_status(options, *session, *options.nonce)
+                       : report_key_status(options, *session, options.idempotency_key.value());
 }
 
 Result<CommandOutput> run_cancellation(const CancellationOptions& options) {
@@ -180,27 +212,28 @@ void add_opening_command(CommandLine& command_line, CLI::App& group) {
   const auto options = std::make_shared<OpeningOptions>();
   CLI::App& command =
       command_line.add_command(group, "open", "Open an account for a key", [options] { return run_opening(*options); });
-  add_wallet_options(command, options->registrar, "--registrar",
+  add_wallet_options(command, options->operation.wallet, "--registrar",
                      "The registrar that signs; wallet 0 in a development cluster");
-  add_signing_options(command, options->registrar);
+  add_signing_options(command, options->operation.wallet);
   CLI::Option* public_key =
       command.add_option("--public-key", options->public_key, "The owner's public key")->type_name("HEX");
   command.add_option("--owner-key-file", options->owner_key_file, "The owner's key file, instead")
       ->excludes(public_key)
       ->type_name("FILE");
   command.add_option("--currency", options->currency, "ISO 4217 code (default: the registrar's)")->type_name("CODE");
-  add_nonce_option(command, "--nonce", options->nonce,
-                   "Idempotency key: a repeat returns the same wallet (default: unused)");
+  add_identity_options(command, options->operation);
 }
 
 void add_status_command(CommandLine& command_line, CLI::App& group) {
   const auto options = std::make_shared<StatusOptions>();
-  CLI::App& command = command_line.add_command(group, "status", "Look up a transaction by its sender and nonce",
-                                               [options] { return run_status(*options); });
+  CLI::App& command =
+      command_line.add_command(group, "status", "Look up a transaction by its wallet and idempotency key or nonce",
+                               [options] { return run_status(*options); });
   add_wallet_options(command, options->wallet);
-  add_nonce_option(command, "--nonce", options->nonce, "The transaction's nonce")
+  CLI::Option* key = add_idempotency_key_option(command, options->idempotency_key, "The wallet's key of the payment");
+  add_nonce_option(command, "--nonce", options->nonce, "The transaction's nonce, instead")
       .transform(remove_apostrophe)
-      ->required();
+      ->excludes(key);
   command.add_option("--receipt", options->receipt_file, "Write the receipt to this file")->type_name("FILE");
 }
 
@@ -227,6 +260,7 @@ void add_wallet_commands(CommandLine& command_line) {
       *options);
   add_status_command(command_line, group);
   add_statement_command(command_line, group);
+  add_payment_key_commands(command_line, group);
   add_cancellation_command(command_line, group);
   add_freezing_commands(command_line, group);
 }

@@ -3,7 +3,6 @@
 #include "cli/integer_option.hpp"
 #include "cli/result_file.hpp"
 #include "client/development_keys.hpp"
-#include "client/payment.hpp"
 #include "files/key_file.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
@@ -71,10 +70,10 @@ Result<FinalAccount> WalletConnection::prove_account(AccountId account_id) const
   return prove_existing_account(wallet);
 }
 
-Result<std::optional<Currency>> WalletConnection::find_readable_currency(AccountId account_id) const {
+Result<std::optional<FinalAccount>> WalletConnection::find_readable_account(AccountId account_id) const {
   const Result<FinalAccount> state = prove_account(account_id);
   if (!state && state.error().code == "forbidden") return std::nullopt;
-  return state.map([](const FinalAccount& proven) { return std::optional(proven.currency); });
+  return state.map([](const FinalAccount& proven) { return std::optional(proven); });
 }
 
 Result<WalletConnection> connect_wallets(const WalletOptions& options, unsigned network_thread_count) {
@@ -121,24 +120,6 @@ Status check_output_file(const std::filesystem::path& path, const std::vector<st
 Status check_new_draft_file(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) return {};
   return make_error("file_exists", "{} exists, and may hold signatures or a key", path.string());
-}
-
-Result<SubmissionResult> find_earlier_result(Wallet& sender, Transaction transaction, const Error& refusal) {
-  const Result<LookupAnswer> answer = sender.look_up_nonce(transaction.nonce);
-  PROOFLEDGER_RETURN_IF_ERROR(answer);
-  const std::optional<Receipt>& receipt = answer->receipt;
-  if (!receipt) return tl::unexpected(refusal);
-  transaction.expiry_height = encode_nonce_origin(0, NonceOrigin::caller);
-  return resolve_given_nonce(transaction, {.status = SubmissionStatus::conflict,
-                                           .transaction = receipt->transaction,
-                                           .proof = std::make_shared<const OutcomeProof>(receipt->proof)});
-}
-
-void report_repeat(const SubmissionResult& result) {
-  if (!result.is_repeat) return;
-  print_progress(
-      fmt::format("this is a repeat and had no effect: the outcome is that of the earlier command with nonce {}",
-                  result.transaction.nonce));
 }
 
 CommandOutput make_failure(boost::json::object summary, const Error& error) {

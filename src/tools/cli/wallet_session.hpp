@@ -36,8 +36,8 @@ struct WalletConnection {
     return {*client, account_id, key_seed, timeout};
   }
   Result<FinalAccount> prove_account(AccountId account_id) const;
-  /// Returns the currency from a verified proof, or nothing if the token may not read the account.
-  Result<std::optional<Currency>> find_readable_currency(AccountId account_id) const;
+  /// Returns nothing if the token may not read the account.
+  Result<std::optional<FinalAccount>> find_readable_account(AccountId account_id) const;
 };
 
 Result<WalletConnection> connect_wallets(const WalletOptions& options, unsigned network_thread_count = 0);
@@ -62,13 +62,6 @@ Status check_output_file(const std::filesystem::path& path, const std::vector<st
 
 /// Fails with "file_exists", because the file may hold signatures or a key.
 Status check_new_draft_file(const std::filesystem::path& path);
-
-/// Returns the result of the transaction that used the nonce of `transaction`, or else `refusal`. It lets a repeat
-/// return the original outcome after a key or a role has changed.
-Result<SubmissionResult> find_earlier_result(Wallet& sender, Transaction transaction, const Error& refusal);
-
-/// Says on standard error if `result` is that of an earlier command.
-void report_repeat(const SubmissionResult& result);
 
 /// Prints `error` on standard error, and returns a failed output that has it and `summary`.
 CommandOutput make_failure(boost::json::object summary, const Error& error);

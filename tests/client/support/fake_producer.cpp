@@ -75,6 +75,7 @@ Answer FakeProducer::answer_query(const Query& query) {
               return QueryError{"not_found", "last_height is not final", true};
             return ledger_.prove_finality(range.first_height);
           },
+          [](const ConflictReport&) -> Answer { return StatusAnswer(); },
           [&](const RegistryQuery&) -> Answer { return ledger_.prove_registry(); },
           [&](const PaymentsQuery& payments) -> Answer { return ledger_.prove_payments(payments); },
           [](const auto&) -> Answer { return QueryError{"invalid_query", "the fake producer has no history"}; },

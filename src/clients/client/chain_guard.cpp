@@ -1,0 +1,86 @@
+#include "client/chain_guard.hpp"
+
+namespace proofledger {
+
+ChainGuard::ChainGuard(Runtime runtime, const ClientSettings& settings, const EpochHistory& epochs, ProducerPool& pool)
+    : scheduler_(runtime.scheduler), settings_(settings), pool_(pool), verifier_(epochs) {}
+
+void ChainGuard::record_finality(const FinalityProof& proof) {
+  if (has_mismatch_) return;
+  if (!seen_chain_.is_consistent(proof)) return declare_mismatch();
+  seen_chain_.add_proof(proof);
+}
+
+void ChainGuard::handle_connection(uint32_t producer_index) {
+  const std::vector<BlockHeader>& newest = seen_chain_.get_newest_proof().headers;
+  if (has_mismatch_ || newest.empty()) return confirm_connection(producer_index);
+  const Height height = newest.back().height;
+  checks_[producer_index] = {.height = height};
+  send_request(producer_index, HeaderRangeQuery{height, height});
+}
+
+void ChainGuard::send_request(uint32_t producer_index, const Query& query) {
+  checks_.at(producer_index).next_request_time = scheduler_.get_time() + settings_.query_timeout;
+  pool_.send_request(producer_index, QueryRequest{chain_check_request_id, query});
+}
+
+Status ChainGuard::handle_answer(uint32_t producer_index, const Answer& answer) {
+  const auto entry = checks_.find(producer_index);
+  if (entry == checks_.end()) return {};
+  Check& check = entry->second;
+  check.next_request_time = scheduler_.get_time() + pool_.get_poll_interval();
+  if (const auto* error = std::get_if<QueryError>(&answer)) {
+    if (error->code == "not_found") {
+      // Unlike a header query, it is answered only from a state that other holders confirm to be current.
+      send_request(producer_index, RegistryQuery());
+    } else if (!error->is_retryable || error->code == "pruned" || error->code == "unavailable") {
+      // This producer cannot be checked. The others are, and every header that it sends is compared.
+      confirm_connection(producer_index);
+    }
+    return {};
+  }
+  const auto* registry = std::get_if<RegistryAnswer>(&answer);
+  const FinalityProof* proof = registry != nullptr ? &registry->finality : std::get_if<FinalityProof>(&answer);
+  if (proof == nullptr) return make_error("answer_invalid", "the answer to a header query has another type");
+  if (Status status = verifier_.verify_finality(*proof); !status) {
+    if (status.error().code != "epoch_unknown") record_missing_header(check);
+    return status;
+  }
+  if (!seen_chain_.is_consistent(*proof)) {
+    declare_mismatch();
+  } else if (proof->headers.back().height < check.height) {
+    record_missing_header(check);
+  } else if (proof->headers.front().height <= check.height) {
+    confirm_connection(producer_index);
+  }
+  return {};
+}
+
+void ChainGuard::handle_tick() {
+  for (const auto& [producer_index, check] : checks_) {
+    if (scheduler_.get_time() >= check.next_request_time)
+      send_request(producer_index, HeaderRangeQuery{check.height, check.height});
+  }
+}
+
+void ChainGuard::confirm_connection(uint32_t producer_index) {
+  checks_.erase(producer_index);
+  pool_.confirm_connection(producer_index);
+}
+
+// No certificate shows that a chain ends, so one producer's claim does not suffice.
+void ChainGuard::record_missing_header(Check& check) {
+  check.lacks_header = true;
+  const auto claim_count = std::ranges::count_if(checks_, [](const auto& entry) { return entry.second.lacks_header; });
+  if (std::cmp_greater_equal(claim_count, std::min<size_t>(2, pool_.get_indexes().size())) &&
+      pool_.list_connected().size() < static_cast<size_t>(claim_count)) {
+    declare_mismatch();
+  }
+}
+
+void ChainGuard::declare_mismatch() {
+  has_mismatch_ = true;
+  while (!checks_.empty()) confirm_connection(checks_.begin()->first);
+}
+
+}  // namespace proofledger

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "client/producer_pool.hpp"
+#include "client/receipt_verification.hpp"
+#include "client/seen_chain.hpp"
+
+namespace proofledger {
+
+/// Detects that the chain no longer has a header which the client has verified. A restore of the cluster closes every
+/// connection, so the pool uses a new connection only once its producer has shown the client's highest header.
+class ChainGuard {
+ public:
+  ChainGuard(Runtime runtime, const ClientSettings& settings, const EpochHistory& epochs, ProducerPool& pool);
+
+  /// Takes a verified proof from a confirmed connection.
+  void record_finality(const FinalityProof& proof);
+  void handle_connection(uint32_t producer_index);
+  void handle_disconnection(uint32_t producer_index) { checks_.erase(producer_index); }
+  /// Takes the answer to chain_check_request_id. Fails if it is invalid.
+  Status handle_answer(uint32_t producer_index, const Answer& answer);
+  void handle_tick();
+
+  /// Once true, it stays so. The pool then uses every connection, and get_seen_chain() no longer changes.
+  bool has_mismatch() const { return has_mismatch_; }
+  const SeenChain& get_seen_chain() const { return seen_chain_; }
+
+ private:
+  struct Check {
+    Height height = 0;
+    TimePoint next_request_time;
+    /// The producer's current state is below `height`, or has a certificate of other epochs than the client's.
+    bool lacks_header = false;
+  };
+
+  void send_request(uint32_t producer_index, const Query& query);
+  void confirm_connection(uint32_t producer_index);
+  void record_missing_header(Check& check);
+  void declare_mismatch();
+
+  Scheduler& scheduler_;
+  const ClientSettings& settings_;
+  ProducerPool& pool_;
+  /// Not the client's, which would record the headers of an unconfirmed connection.
+  FinalityVerifier verifier_;
+  SeenChain seen_chain_;
+  /// By producer index.
+  std::map<uint32_t, Check> checks_;
+  bool has_mismatch_ = false;
+};
+
+}  // namespace proofledger
