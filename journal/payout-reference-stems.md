@@ -7,7 +7,7 @@ Another recipient's `Room R13` was refused after `Room R12`.
 
 **Cause.** The cache had a fingerprint of each paid reference's bytes, so a row had to enumerate every spelling that it might revise.
 
-**Fix.** The fingerprint now covers the reference's [stem](../docs/payouts.md#revised-references), and both sides are reduced by one function. Words in any language around a
+**Fix.** The fingerprint now covers the reference's [stem](../docs/payouts.md), and both sides are reduced by one function. Words in any language around a
 recipient's paid identifier count too, without a list. The cache is rebuilt once.
 
 **Why a list of markers stays.** `A-7 v2` after `A-7 v1` is a revision, and `A-7 W2` after `A-7 W1` the next week's wage. `A-7 corrected` after `A-7 new` and `A-7 February` after `A-7 January` have

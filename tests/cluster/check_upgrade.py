@@ -13,6 +13,7 @@ from unittest import mock
 
 from api_client import make_transfer, sign_transactions
 from harness import DEFAULT_BALANCE, ClusterTestCase, is_process_running, send_http_request, wait_until, write_csv
+from payout_case import Row, start_payout
 from test_retention import SETTINGS
 
 # The background load uses the wallets below LOAD_WALLET_COUNT.
@@ -63,7 +64,7 @@ class UpgradeCheck(ClusterTestCase):
         self.gap_transactions[sender] = sign_transactions(self.cluster, rows)
         self.submit_to_all(self.gap_transactions[sender], "wait=final&timeout_ms=2000")
 
-    def start_payout(self, sender):
+    def start_old_payout(self, sender):
         rows = [(150 + index % 40, "0.01", f"INV-{index}") for index in range(PAYOUT_ROW_COUNTS[sender])]
         file = write_csv(self.get_path(f"payout-{sender}.csv"), ["recipient", "amount", "reference"], rows)
         options = {"from": sender, **({"name": "Jan-2027"} if sender == 121 else {})}
@@ -81,7 +82,7 @@ class UpgradeCheck(ClusterTestCase):
         # Only the rules of version 0.1.0 skip them. Later versions are recognized by their voting records' markers.
         self.assertEqual(skipped_count > 0, not (cluster.directory / "data/validator-0/voting-sequence").exists())
         for sender in (120, 121):
-            self.start_payout(sender).wait_for_json()
+            self.start_old_payout(sender).wait_for_json()
         cluster.run_command("wallet", "cancel-nonces", wallet=113, first=5, last=500)
         payout_height = self.fetch_status()["finalized_height"]
         self.load = cluster.start_command("bench", rate=500, seconds=280, wallets=LOAD_WALLET_COUNT)
@@ -90,7 +91,7 @@ class UpgradeCheck(ClusterTestCase):
             wait_until(f"{node['name']} has pruned the payouts",
                        lambda: self.fetch_status(node["name"])["pruned_height"] > payout_height)
         cluster.run_command("cluster", "remove", "validator-3")
-        self.start_payout(122).wait_for_json()
+        self.start_old_payout(122).wait_for_json()
         self.submit_gaps(111)
 
     def save_receipts(self):
@@ -104,7 +105,7 @@ class UpgradeCheck(ClusterTestCase):
 
     def stop_with_unproven_tail(self, is_killed):
         cluster = self.cluster
-        payout = self.start_payout(123)
+        payout = self.start_old_payout(123)
         wait_until("the payout has a final row", lambda: send_http_request(
             f"{self.archive_url}/v1/transactions/123/{2**63 + 2**32 + 1}")[1].get("status") == "final", 0.005)
         payout.process.kill()
@@ -159,12 +160,16 @@ class UpgradeCheck(ClusterTestCase):
             wait_until("the skipped transfers are final", lambda: count_used_nonces() == GAP_TRANSFER_COUNT)
 
     def check_payouts_and_balances(self):
-        self.start_payout(123).wait_for_json()
         for sender in PAYOUT_ROW_COUNTS:
-            self.assertTrue(self.start_payout(sender).wait_for_json()["is_already_paid"])
+            self.assert_error(self.start_old_payout(sender).wait_for_json(2), "usage_invalid")
+            self.assert_error(start_payout(self.cluster, sender, [Row("INV-0", 150, 1, "INV-0")], name="keyed")
+                              .wait_for_json(1), "import_required")
         balances = self.cluster.export_balances()
+        entries = self.cluster.run_command("wallet", "statement", wallet=123)["entries"]
+        paid_references = {entry["reference"] for entry in entries if "debit" in entry}
+        self.assertGreater(len(paid_references), 0)
         debits = {**PAYOUT_ROW_COUNTS, **dict.fromkeys(self.gap_transactions, GAP_TRANSFER_COUNT),
-                  CONFLICT_RECIPIENT: 0}
+                  123: len(paid_references), CONFLICT_RECIPIENT: 0}
         self.assertEqual({wallet: DEFAULT_BALANCE - balances[wallet] for wallet in debits}, debits)
 
     def check_upgrade(self, is_killed):
@@ -182,7 +187,6 @@ class UpgradeCheck(ClusterTestCase):
         self.check_payouts_and_balances()
 
         cluster.run_command("salt-accounts", **{"from": 0})
-        shutil.rmtree(cluster.directory / "payout-cache")
         for name in ("producer-1", "producer-5"):
             cluster.kill_node(name)
             shutil.rmtree(cluster.get_node(name)["data_directory"])

@@ -58,23 +58,24 @@ class InputFileTest(ClusterTestCase):
         return path
 
     def test_balance_file_has_one_reading(self):
-        for index, (text, code) in enumerate([("wallet,balance,note\n1,1,250\n", "csv_invalid"),
-                                              ("wallet,balance,note\n1,2,500 USD\n", "csv_invalid"),
-                                              ("wallet,balance,note\n1,2,500USD\n", "csv_invalid"),
-                                              ("wallet,balance,note\n1,2,50 $\n", "csv_invalid"),
-                                              ("wallet,balance,note\n1,2,500.00 net\n", "csv_invalid"),
-                                              ("wallet,balance,note\n1,2,500.-\n", "csv_invalid"),
-                                              ("wallet,balance,note\n1,2,500 Main Street\n", None),
-                                              ("wallet,balance,note\n1,2,3rd branch\n", None),
-                                              ("balance,wallet,note\n1,2,7\n", "csv_invalid"),
+        for index, (text, code) in enumerate([("wallet,balance,note\n1,1,250\n", "column_unknown"),
+                                              ("wallet,balance,unit\n1,150,jpy\n", "column_unknown"),
+                                              ("wallet,balance\n1,2,500\n", "csv_invalid"),
+                                              ("wallet,balance,currency\n1,2,500\n", "currency_mismatch"),
                                               ("wallet,balance,currency\n1,150,JPY\n", "currency_mismatch"),
-                                              ("wallet,balance,unit\n1,150,jpy\n", "currency_mismatch"),
+                                              ("wallet,balance\n1,150\n,150\n", "csv_invalid"),
+                                              ("2,5\nwallet,balance\n1,150\n", "csv_invalid"),
                                               ("Balances in EUR\nwallet,balance\n1,150\n", "currency_mismatch"),
-                                              ("In cents\nwallet,balance,note,currency\n1,150,float,usd\n", None)]):
+                                              ("\ufeffIn US cents\nBalance;WALLET;Currency\n150;1;usd\n", None)]):
             with self.subTest(text=text):
                 output = run_command("genesis", cluster=self.get_path(str(index)), validators=4, wallets=10,
                                      balances=self.write_file(text), expected_exit_code=1 if code else 0)
                 self.assertEqual(output.get("error", {}).get("code"), code)
+
+    def test_all_invalid_rows_of_a_balance_file_are_listed(self):
+        output = run_command("genesis", cluster=self.get_path("unused"), expected_exit_code=1,
+                             balances=self.write_file("wallet,balance\n" + 30 * "1,1.50\n"))
+        self.assertEqual([row["line"] for row in output["invalid_rows"]], list(range(2, 32)))
 
     def test_genesis_account_file_has_one_reading(self):
         members = []
@@ -85,8 +86,8 @@ class InputFileTest(ClusterTestCase):
             members.append(self.get_path(f"{index}/member.json"))
         key = run_command("key", "create", self.get_path("owner.key"))["public_key"]
         for text, message in [(f"wallet,public_key,balance,registrar\n0,{key},5,1\n1,{key},1,000\n", "registrar must"),
-                              (f"wallet,public_key,registrar,balance,note\n0,{key},1,1,250\n", "may be one number"),
-                              (f"wallet,public_key,registrar,balance,Ccy\n0,{key},1,5,JPY\n", "is not USD")]:
+                              (f"wallet,public_key,registrar,balance,note\n0,{key},1,1,250\n", 'columns "note"'),
+                              (f"wallet,public_key,registrar,balance,Currency\n0,{key},1,5,JPY\n", "JPY")]:
             with self.subTest(text=text):
                 output = run_command("assemble-genesis", *members, accounts=self.write_file(text), currencies="USD:2",
                                      governance_key=key, governance_threshold=1, custody_holders=4,

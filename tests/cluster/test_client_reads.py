@@ -9,7 +9,8 @@ import socketserver
 import threading
 import time
 
-from harness import TIMEOUT_SECONDS, ClusterTestCase, write_csv
+from harness import ClusterTestCase
+from payout_case import pay_cents
 
 LINK_BYTES_PER_SECOND = 250_000
 
@@ -49,8 +50,7 @@ class ClientReadTest(ClusterTestCase):
 
     def test_statement_arrives_over_a_slow_link(self):
         cluster = self.workspace.start_cluster()
-        file = write_csv(self.get_path("payout.csv"), ["recipient", "amount"], 10_000 * [[2, "0.01"]])
-        cluster.run_command("payout", file, "--from", 1, timeout=TIMEOUT_SECONDS - 10)
+        pay_cents(cluster, 1, 2, 10_000)
         producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
         endpoints = ",".join(self.start_slow_proxy(producer["address"]) for producer in producers)
         statement = cluster.run_command("wallet", "statement", wallet=2, csv=self.get_path("statement.csv"),
@@ -59,8 +59,7 @@ class ClientReadTest(ClusterTestCase):
 
     def test_export_downloads_each_block_once_over_a_slow_link(self):
         cluster = self.workspace.start_cluster()
-        file = write_csv(self.get_path("payout.csv"), ["recipient", "amount"], 10_000 * [[2, "0.01"]])
-        cluster.run_command("payout", file, "--from", 1, timeout=TIMEOUT_SECONDS - 10)
+        pay_cents(cluster, 1, 2, 10_000)
         producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
 
         def measure_export(bytes_per_second):

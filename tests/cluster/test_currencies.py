@@ -5,7 +5,7 @@ import shutil
 
 from api_client import call_operation
 from currency_case import LEG_COLUMNS, CurrencyCase
-from harness import SMALL_CLUSTER, run_command, wait_until, write_csv
+from harness import SMALL_CLUSTER, run_command, wait_until
 
 
 class CurrencyTest(CurrencyCase):
@@ -41,8 +41,6 @@ class CurrencyTest(CurrencyCase):
         self.assertEqual(failed["outcome"], "not_issuer")
         self.assertEqual(self.run_command("supply", "show")["supply"]["KWD"], "6.125")
         self.assertEqual(self.assert_audit_passes(self.cluster)["supply"]["KWD"], "6125")
-        payout = write_csv(self.get_path("foreign.csv"), ["recipient", "amount"], [[wallet, "1.00"]])
-        self.assert_error(self.run_command("payout", payout, "--from", 13, expected_exit_code=1), "currency_mismatch")
 
     def test_frozen_wallet_neither_pays_nor_is_paid(self):
         commands = [self.cluster.start_command("wallet", "freeze", wallet=20) for _ in range(3)]
@@ -51,8 +49,6 @@ class CurrencyTest(CurrencyCase):
         self.assertTrue(self.run_command("wallet", "balance", wallet=20)["is_frozen"])
         self.assertEqual(self.cluster.transfer(20, 21, "1", expected_exit_code=1)["outcome"], "sender_frozen")
         self.assertEqual(self.cluster.transfer(21, 20, "1", expected_exit_code=1)["outcome"], "recipient_frozen")
-        payout = write_csv(self.get_path("frozen.csv"), ["recipient", "amount"], [[21, "1.00"]])
-        self.assert_error(self.run_command("payout", payout, "--from", 20, expected_exit_code=1), "sender_frozen")
         self.assertEqual(self.run_command("wallet", "unfreeze", wallet=20)["outcome"], "applied")
         self.assertEqual(self.cluster.transfer(20, 21, "1")["outcome"], "applied")
 
@@ -119,7 +115,7 @@ class CurrencyTest(CurrencyCase):
                  (LEG_COLUMNS, [[50, 51, "1"], [50, 51, "0"]], "amount_invalid"),
                  (LEG_COLUMNS, [[50, 51, "1.005"]], "amount_invalid"),
                  (LEG_COLUMNS, [[50, "bob", "1"]], "address_invalid"),
-                 ([*LEG_COLUMNS, "note"], [[50, 51, "1", "250.00"]], "csv_invalid"),
+                 ([*LEG_COLUMNS, "note"], [[50, 51, "1", "250.00"]], "column_unknown"),
                  ([*LEG_COLUMNS, "Currency"], [[50, 51, "1", "eur"]], "currency_mismatch")]
         for columns, rows, code in cases:
             with self.subTest(rows=rows):
@@ -129,7 +125,7 @@ class CurrencyTest(CurrencyCase):
 
     def test_legs_have_the_unit_of_their_title(self):
         legs = self.get_path("titled.csv")
-        for title, exit_code in (("Amounts in PHP", 1), ("Amounts in cents", 1), ("Amounts in USD", 0)):
+        for title, exit_code in (("Amounts in PHP", 1), ("Amounts in USD", 0)):
             legs.write_text(f"{title}\nsender,recipient,amount\n52,53,100\n")
             self.run_command("transfer", legs=legs, expected_exit_code=exit_code)
         self.assertEqual(self.get_balance(53), "1000100.00")

@@ -48,8 +48,9 @@ class OutputFileTest(ClusterTestCase):
         key_file, token_file, registry_file = (self.get_path(name) for name in ("key", "token", "registry"))
         run_command("key", "create", key_file)
         run_command("token", "issue", registry=registry_file, output=token_file, accounts="all")
-        payout_file = write_csv(self.get_path("payout.csv"), ["recipient", "amount"], [[2, "1.00"]])
-        commands = [["wallet", "statement", "--wallet", 1, "--csv"], ["payout", payout_file, "--from", 1, "--results"],
+        payout_file = write_csv(self.get_path("payout.csv"), ["id", "recipient", "amount"], [["a", 2, "1.00"]])
+        commands = [["wallet", "statement", "--wallet", 1, "--csv"],
+                    ["payout", payout_file, "--from", 1, "--currency", "USD", "--count", 1, "--total", 1, "--results"],
                     ["wallet", "status", "--wallet", 1, "--nonce", 0, "--receipt"],
                     ["transfer", "--from", 1, "--to", 2, "--amount", 1, "--receipt"],
                     ["bench", "--rate", 1, "--seconds", 1, "--report"]]

@@ -41,7 +41,8 @@ class PayoutFaultTest(PayoutTestCase):
         rows, other_rows = make_rows(1500), make_rows(9, "other")
         self.register_rows(rows)
         commands = [self.start_payout(rows) for _ in range(3)]
-        commands += [self.start_payout(rows[::-1], name="copy", resume=True), self.start_payout(other_rows, name="other")]
+        commands += [self.start_payout(rows[::-1], name="copy", resume=True),
+                     self.start_payout(other_rows, name="other")]
         commands += [self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.09")
                      for _ in range(3)]
         for command in commands:

@@ -133,7 +133,8 @@ class Sequence:
         name = f"name-{len(self.trace)}"
         if self.files and self.random.random() < 0.2:
             # The same rows are due again, in another period.
-            rows = [row._replace(key=f"{name}/{get_debt_id(row.amount)}") for row in self.random.choice(self.files).rows]
+            rows = [row._replace(key=f"{name}/{get_debt_id(row.amount)}")
+                    for row in self.random.choice(self.files).rows]
             self.due_counts.update(get_debt_id(row.amount) for row in rows)
         else:
             rows = list(self.create_debts(self.random.randint(1, 5)))

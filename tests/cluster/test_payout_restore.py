@@ -63,7 +63,8 @@ class PayoutRestoreTest(ClusterTestCase):
     def finish_run(self, command):
         """The transfers raise the restored chain to the height of the lost receipts."""
         command.process.send_signal(signal.SIGCONT)
-        wait_until("the run has ended", lambda: self.cluster.transfer(3, 4, "0.01") and command.process.poll() is not None)
+        wait_until("the run has ended",
+                   lambda: self.cluster.transfer(3, 4, "0.01") and command.process.poll() is not None)
         # A row that the run sent just before its end may still be pending.
         self.cluster.transfer(3, 4, "0.01")
         return command.wait_for_json(1)

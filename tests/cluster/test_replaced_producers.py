@@ -3,6 +3,7 @@
 import shutil
 
 from harness import ClusterTestCase, run_command
+from payout_case import Row, write_rows
 
 
 class ReplacedProducersTest(ClusterTestCase):
@@ -41,9 +42,10 @@ class ReplacedProducersTest(ClusterTestCase):
         shutil.copytree(cluster.directory, client_directory, ignore=shutil.ignore_patterns("data", "logs"))
         for index in range(5):
             replace_holder(index)
+        cluster.run_command("wallet", "enable-ids", wallet=1)
         rows_file = self.get_path("rows.csv")
-        rows_file.write_text("recipient,amount\n5,1.23\n")
-        self.assertTrue(run_command("payout", rows_file, "--from", 1, cluster=client_directory, timeout=30)["ok"])
+        options = write_rows(rows_file, [Row("a", 5, 123)]) | {"cluster": client_directory, "timeout": 30}
+        self.assertTrue(run_command("payout", rows_file, "--from", 1, **options)["ok"])
 
     def test_removal_keeps_configured_producer_endpoints(self) -> None:
         cluster = self.workspace.start_cluster(producers=5, validators=4, provers=1)

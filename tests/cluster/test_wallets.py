@@ -3,9 +3,9 @@
 import datetime
 import stat
 
-from api_client import call_operation, sign_transactions
-from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, Command, run_command, wait_until, write_csv
-from payout_case import read_csv
+from api_client import call_operation, make_transfer, sign_transactions
+from harness import SMALL_CLUSTER, ClusterTestCase, Command, run_command, wait_until
+from payout_case import pay_cents, read_csv
 
 
 class WalletTest(ClusterTestCase):
@@ -99,15 +99,21 @@ class WalletTest(ClusterTestCase):
 
     def test_statement_of_a_payout_spans_pages(self):
         row_count = 10_050
-        file = write_csv(self.get_path("payout.csv"), ["recipient", "amount", "reference"],
-                         [(41, "0.01", f"row-{index}") for index in range(row_count)])
-        self.cluster.run_command("payout", file, "--from", 40, timeout=TIMEOUT_SECONDS - 10)
+        pay_cents(self.cluster, 40, 41, row_count)
         statement = self.run_wallet_command("statement", 40, csv=self.get_path("pages.csv"))
         self.assertEqual(statement["closing_balance"], "999899.50")
-        log_entry, *entries = [row for row in read_csv(self.get_path("pages.csv")) if row["kind"] != "cancel_nonces"]
-        self.assertEqual((log_entry["kind"], log_entry["amount"]), ("payout_log_entry", ""))
+        entries = [row for row in read_csv(self.get_path("pages.csv")) if row["kind"] != "enable_ids"]
         self.assertEqual(sorted(entry["reference"] for entry in entries),
                          sorted(f"row-{index}" for index in range(row_count)))
+
+    def test_statement_shows_no_amount_for_an_entry_of_the_former_payout_log(self):
+        body = {"transactions": sign_transactions(self.cluster, [(42, 2**63, make_transfer(2**32 - 1, 5))])}
+        wait_until("the entry is final", lambda: call_operation(
+            self.cluster.get_node("producer-0")["url"], "submitBatch", body,
+            wait="final")[1]["results"][0]["status"] == "final")
+        self.run_wallet_command("statement", 42, csv=self.get_path("log.csv"))
+        [log_entry] = read_csv(self.get_path("log.csv"))
+        self.assertEqual((log_entry["kind"], log_entry["amount"]), ("payout_log_entry", ""))
 
     def test_wallet_with_a_large_nonce_tree_cancels_the_rows_of_a_payout(self):
         rows = [(77, 2048 * index + 1, {"kind": "cancel_nonces", "last_nonce": str(2048 * index + 2046)})

@@ -29,6 +29,9 @@ export class PayoutRunner {
 
   /** Pays files until `hasEnded` returns true, and then writes the expected balances. `signal` terminates the commands. */
   async run(hasEnded: () => boolean, writeEvent: WriteEvent, signal: AbortSignal): Promise<void> {
+    const enableIds = async () =>
+      (await this.cluster.runCommand(["wallet", "enable-ids", `--wallet=${this.sender}`], signal)).isSuccess;
+    await waitUntil(enableIds, this.timeoutMs);
     for (let index = 0; !hasEnded(); index++) {
       const name = `payout-${index}`;
       const is_satisfied = await this.payFile(name, signal);
