@@ -19,7 +19,8 @@ class DealCase(CurrencyCase):
 
     def make_exchange(self, wallet, key="deal", step=1, amount=5):
         """Returns a command that lowers the balance of `wallet` by 4."""
-        return *self.make_legs([(wallet + 1, wallet, 1), (wallet, wallet + 1, amount)][::step]), "--idempotency-key", key
+        rows = [(wallet + 1, wallet, 1), (wallet, wallet + 1, amount)]
+        return *self.make_legs(rows[::step]), "--idempotency-key", key
 
     def make_redemption(self, wallet, key=None, issuer=24, amount=4):
         """Returns a command that lowers the balance of `wallet` by 4."""

@@ -73,7 +73,8 @@ class DealTest(DealCase):
         for command in self.make_exchange(26), self.make_redemption(26):
             self.run_command(*command)
             self.assert_refused("idempotency_key_used", *command, draft=self.create_path("json"))
-        self.assert_refused("idempotency_key_used", *self.make_redemption(26, issuer=25), draft=self.create_path("json"))
+        self.assert_refused("idempotency_key_used", *self.make_redemption(26, issuer=25),
+                            draft=self.create_path("json"))
 
     def test_only_debited_wallet_does_not_repeat_the_deal_of_a_broker(self):
         command = *self.make_legs([(84, 85, 3), (84, 86, 1)]), "--idempotency-key", "deal"

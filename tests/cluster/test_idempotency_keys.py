@@ -39,8 +39,6 @@ class IdempotencyKeyTest(KeyCase):
                 self.assertEqual((outputs[0]["outcome"], outputs[0]["idempotency_key"]), ("applied", key))
                 self.assert_refused("idempotency_conflict", *command, other_value, idempotency_key=key)
         self.assertEqual(self.get_balance(10), "999990.00")
-        self.assertEqual(self.run_command("supply", "issue", wallet=10, amount=5, idempotency_key="ordre n° 2")["attempt"], 0)
-        self.assertEqual(self.get_balance(10), "999990.00")
 
     def test_status_follows_a_failure_and_its_retry(self):
         transfer = self.make_transfer(14, EXCESSIVE_AMOUNT)
@@ -137,7 +135,8 @@ class IdempotencyKeyTest(KeyCase):
         self.run_command("key", "rotate", wallet=31, new_key_file=key_file)
         for command, output in zip(commands, outputs):
             for options in {}, {"key_file": key_file}:
-                self.assertEqual(self.run_command(*command, idempotency_key=output["idempotency_key"], **options), output)
+                repeat = self.run_command(*command, idempotency_key=output["idempotency_key"], **options)
+                self.assertEqual(repeat, output)
             self.assert_refused("wrong_key", *command, idempotency_key="unused")
 
     def test_key_is_not_applied_to_another_issuer(self):

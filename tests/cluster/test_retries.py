@@ -1,4 +1,4 @@
-"""With nonces, a retry or a second draft has no second effect, and no command reports the effect of another as its own."""
+"""With nonces, a retry or a second draft has no second effect, and no command reports that of another as its own."""
 
 import fcntl
 import json

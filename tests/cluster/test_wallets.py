@@ -41,6 +41,7 @@ class WalletTest(ClusterTestCase):
 
     def test_equal_concurrent_commands_each_have_their_own_effect(self):
         public_key = run_command("key", "create", self.get_path("custodian.key"))["public_key"]
+        self.run_wallet_command("enable-ids", 50)
         openings = [self.cluster.start_command("wallet", "open", registrar=0, public_key=public_key) for _ in range(8)]
         transfers = [self.cluster.start_command("transfer", "--from", 50, to=51, amount="1.00", reference="rent")
                      for _ in range(8)]

@@ -22,11 +22,10 @@ std::string read_rows(const std::string& text, const CsvFormat& format = plain_f
   const std::filesystem::path path = directory.get_path() / "input.csv";
   std::ofstream(path, std::ios::binary) << text;
   std::vector<std::string> rows;
-  const auto result = read_csv_file(path, format,
-                                    [&](const CsvRow& row) {
-                                      rows.push_back(fmt::format("{}:{}", row.line_number, fmt::join(row.fields, "/")));
-                                      return Status{};
-                                    });
+  const auto result = read_csv_file(path, format, [&](const CsvRow& row) {
+    rows.push_back(fmt::format("{}:{}", row.line_number, fmt::join(row.fields, "/")));
+    return Status{};
+  });
   if (!result) return result.error().message;
   return fmt::format("{}", fmt::join(rows, " "));
 }

@@ -128,8 +128,9 @@ Result<Amount> check_spreadsheet_amount(std::string_view text) {
   const AmountParser parser({{'K', 'W', 'D'}, 3});
   DecimalSurvey survey;
   survey.add_amount(parser, text, 1);
-  Result<Amount> amount =
-      survey.choose_separator(std::nullopt).and_then([&](char separator) { return parser.read_amount(text, separator).amount; });
+  Result<Amount> amount = survey.choose_separator(std::nullopt).and_then([&](char separator) {
+    return parser.read_amount(text, separator).amount;
+  });
   for (const char separator : {'.', ','}) {
     const Result<Amount> other = parser.read_amount(text, separator).amount;
     PROOFLEDGER_ASSERT(!amount || !other || *other == *amount, "\"{}\" has two readings", text);

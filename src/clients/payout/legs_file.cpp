@@ -20,11 +20,12 @@ Result<LegsFile> read_legs_file(RowErrors& errors) {
     const Result<AccountId> recipient = parse_account_field("recipient", row.fields[1]);
     PROOFLEDGER_RETURN_IF_ERROR(recipient);
     file.rows.push_back({row.line_number, *sender, *recipient, std::string(row.fields[2]),
-                    boost::to_upper_copy(std::string(row.fields[3]), std::locale::classic())});
+                         boost::to_upper_copy(std::string(row.fields[3]), std::locale::classic())});
     return {};
   };
   const auto add_title = [&](const CsvRecord& record) {
-    if (record.kind == CsvRecordKind::title) file.titles[record.line_number].assign(record.fields.begin(), record.fields.end());
+    if (record.kind == CsvRecordKind::title)
+      file.titles[record.line_number].assign(record.fields.begin(), record.fields.end());
   };
   PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(format, errors, add_row, add_title));
   if (!file.rows.empty()) return file;

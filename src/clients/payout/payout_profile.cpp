@@ -55,7 +55,8 @@ Result<std::map<std::string, std::string>> PayoutProfile::parse_assignments() co
     }
     names[role] = assignment.substr(offset + 1);
   }
-  if (names.contains("id") && !id_template.empty()) return make_error("usage_invalid", "--id excludes --column id=NAME");
+  if (names.contains("id") && !id_template.empty())
+    return make_error("usage_invalid", "--id excludes --column id=NAME");
   for (const char* role : {"id", "recipient", "amount"}) names.try_emplace(role, role);
   return names;
 }

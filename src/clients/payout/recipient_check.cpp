@@ -29,7 +29,8 @@ Status fetch_currencies(Client& client, std::span<const AccountId> account_ids, 
 
 }  // namespace
 
-Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, const FinalAccount& sender, RowErrors& errors) {
+Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, const FinalAccount& sender,
+                                        RowErrors& errors) {
   if (sender.has_genesis_registry && client.get_chain().genesis.currencies.size() == 1) return true;
   const Currency& currency = sender.currency;
   for (size_t chunk_index = 0; chunk_index < file.rows.get_chunk_count(); ++chunk_index) {

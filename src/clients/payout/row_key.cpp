@@ -33,7 +33,8 @@ tl::unexpected<Error> make_key_error(std::string_view key, std::string_view caus
 
 Status check_row_key(std::string_view key) {
   if (key.size() > idempotency_key_length_max)
-    return make_key_error(key, fmt::format("has {} characters, the limit is {}", key.size(), idempotency_key_length_max));
+    return make_key_error(key,
+                          fmt::format("has {} characters, the limit is {}", key.size(), idempotency_key_length_max));
   if (key.starts_with(' ') || key.ends_with(' ')) return make_key_error(key, "starts or ends with a space");
   if (!std::ranges::all_of(key, [](char byte) { return byte >= ' ' && byte <= '~'; }))
     return make_key_error(key, "is not printable ASCII");
@@ -49,7 +50,8 @@ Status check_row_key(std::string_view key) {
 
 Result<KeyTemplate> KeyTemplate::parse_text(std::string_view text) {
   const auto make_template_error = [&](std::string_view cause) {
-    return make_error("usage_invalid", "--id {:?} {}, as in 'salary-{{Period}}/{{Employee}}'", std::string(text), cause);
+    return make_error("usage_invalid", "--id {:?} {}, as in 'salary-{{Period}}/{{Employee}}'", std::string(text),
+                      cause);
   };
   CsvFields columns;
   CsvFields literals(1);
@@ -66,7 +68,8 @@ Result<KeyTemplate> KeyTemplate::parse_text(std::string_view text) {
     (is_in_column ? columns : literals).emplace_back();
   }
   if (is_in_column) return make_template_error("must have balanced braces");
-  if (columns.empty() || std::ranges::count(columns, "") != 0) return make_template_error("must name columns in braces");
+  if (columns.empty() || std::ranges::count(columns, "") != 0)
+    return make_template_error("must name columns in braces");
   return KeyTemplate(std::move(columns), std::move(literals));
 }
 

@@ -46,12 +46,6 @@ std::vector<NonceRange> plan_cancellations(const Account& account, const NonceSe
   return ranges;
 }
 
-/// Returns false if either account omits nonces.
-bool has_same_balance_and_nonces(const Account& left, const Account& right) {
-  return left.balance == right.balance && left.next_nonce == right.next_nonce &&
-         left.used_nonces == right.used_nonces && left.omitted_nonces.empty() && right.omitted_nonces.empty();
-}
-
 }  // namespace
 
 Wallet::Wallet(Client& client, AccountId account_id, const std::optional<KeySeed>& key_seed, Duration timeout)
@@ -131,27 +125,6 @@ Result<NonceSet> Wallet::prove_used_nonces(NonceRange bounds) {
 Result<NonceSet> Wallet::prove_unused_nonces(NonceRange bounds) {
   return prove_used_nonces(bounds).map(
       [&](const NonceSet& used) { return NonceSet(make_nonce_interval(bounds)) - used; });
-}
-
-Status Wallet::wait_for_finality(bool accepts_unchanged_account) {
-  Height executed_height = UINT64_MAX;
-  Height median_height = UINT64_MAX;
-  return retry_until_timeout("the finality of the pending transactions", [&]() -> Result<bool> {
-    // The lowest expiry height is one above the median of the producers' executed heights.
-    const Result<Height> next_height = client_.choose_expiry_height({});
-    PROOFLEDGER_RETURN_IF_ERROR(next_height);
-    median_height = std::min(median_height, *next_height - 1);
-    const Result<AccountsAnswer> answer = client_.fetch_accounts({account_id_});
-    PROOFLEDGER_RETURN_IF_ERROR(answer);
-    if (answer->executed_height < median_height) return false;
-    // A later, lower claim replaces that of a producer whose tail was dropped, or that lies.
-    executed_height = std::min(executed_height, answer->executed_height);
-    return prove_account().map([&](const FinalAccount& state) {
-      const std::optional<Account>& account = answer->accounts.front();
-      return state.height >= executed_height ||
-             (accepts_unchanged_account && account && has_same_balance_and_nonces(*account, state.account));
-    });
-  });
 }
 
 Status Wallet::check_key(const Account& account) const {

@@ -44,13 +44,7 @@ class Wallet {
   /// Return the used and the unused nonces within `bounds`, at or above every height that this object has seen.
   Result<NonceSet> prove_used_nonces(NonceRange bounds);
   Result<NonceSet> prove_unused_nonces(NonceRange bounds);
-  /// Returns once later proofs include the transactions of the account that the producers claim to have executed.
-  /// It may miss a cosigned leg that a pending credit offsets.
-  Status wait_for_executed_transactions() { return wait_for_finality(/*accepts_unchanged_account=*/true); }
-  /// The same for all executed blocks, which takes a round of finality.
-  Status wait_for_executed_blocks() { return wait_for_finality(/*accepts_unchanged_account=*/false); }
   void observe_final_height(Height height) { observed_height_ = std::max(observed_height_, height); }
-  Height get_observed_height() const { return observed_height_; }
   /// Fails with "wrong_key" unless the wallet's key is that of `account`.
   Status check_key(const Account& account) const;
 
@@ -75,7 +69,6 @@ class Wallet {
   Result<uint64_t> cancel_nonces(NonceRange nonces);
 
  private:
-  Status wait_for_finality(bool accepts_unchanged_account);
   /// Calls `attempt` until it returns true or an error. Fails with "timeout", and names `subject`.
   Status retry_until_timeout(std::string_view subject, const std::function<Result<bool>()>& attempt) const;
 

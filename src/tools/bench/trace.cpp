@@ -85,7 +85,8 @@ const char* get_trace_action_name(TraceAction action) {
 
 Result<std::vector<TraceRow>> read_trace_file(const std::filesystem::path& path, uint32_t wallet_count) {
   std::vector<TraceRow> rows;
-  const CsvFormat format{.required = {"offset_us", "sender", "recipient", "amount", "action"}, .ignores_all_other_columns = true};
+  const CsvFormat format{.required = {"offset_us", "sender", "recipient", "amount", "action"},
+                         .ignores_all_other_columns = true};
   PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, format, [&](const CsvRow& csv_row) {
     const Result<TraceRow> row = parse_row(csv_row.fields, rows, wallet_count);
     // An invalid row keeps its index, which later rows name.

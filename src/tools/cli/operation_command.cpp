@@ -54,7 +54,10 @@ class OperationRun {
         client_(*connection.client),
         plan_(plan),
         key_(options.key),
-        transaction_{.sender = plan.sender, .nonce = options.nonce.value_or(no_nonce), .operation = plan.operation},
+        transaction_{.sender = plan.sender,
+                     .nonce = options.nonce.value_or(no_nonce),
+                     .operation = plan.operation,
+                     .format = TransactionFormat::version_2},
         submission_{.sender = plan.sender,
                     .makes_new_attempt = key_.retries_failed || key_.replaced_attempt,
                     .receipt_file = options.receipt_file,
@@ -233,7 +236,6 @@ class OperationRun {
     }
     const Result<SigningContext> context = client_.get_signing_context();
     PROOFLEDGER_RETURN_IF_ERROR(context);
-    transaction_.format = TransactionFormat::version_2;
     transaction_.generation = context->generation;
     transaction_.expiry_height = no_expiry_height;
     transaction_.expiry_time_ms =

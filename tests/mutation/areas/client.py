@@ -1,34 +1,41 @@
-from definitions import Mutation, Test, disable_condition
+from definitions import Mutation, Test, disable_check, disable_condition
+
+ATTEMPTS = "src/clients/client/payment_attempts.cpp"
+GUARD = "src/clients/client/chain_guard.cpp"
+PAYER = "src/clients/client/payer.cpp"
+
+
+def list_tests(*names):
+    return [Test("client_tests", name) for name in names]
+
 
 MUTATIONS = [
-    disable_condition("deal-sender", "src/clients/wallet/deal_nonce.cpp",
-                      "transaction.sender != get_deal_sender(transaction)",
-                      [Test("wallet_tests", "DealSearchTest.NonceBelongsToTheLowestDebitedWalletInAnyOrderOfLegs")]),
-    disable_condition("deal-predecessor", "src/clients/wallet/deal_search.cpp", "*next_nonce != transaction.nonce",
-                      [Test("wallet_tests", "DealSearchTest.RefusesANonceWhosePredecessorIsUnused")]),
-    Mutation("deal-nonce-witnesses", "src/clients/wallet/deal_search.cpp", "if (witnesses.size() >= 2)", "if (true)",
-             [Test("wallet_tests", "DealSearchTest.OneProducerCannotHideAnEarlierDeal")]),
-    Mutation("deal-gap-of-one-producer", "src/clients/wallet/confirmed_outcomes.cpp", "gap = ranges.at(0);",
-             "gap = ranges.back();", [Test("wallet_tests", "DealSearchTest.OneProducerCannotWidenALostRange")]),
-    Mutation("deal-forbidden-search", "src/clients/wallet/deal_search.cpp", '!= "forbidden") return search;',
-             '!= "forbidden") return search;\n    search = {};',
-             [Test("wallet_tests", "DealSearchTest.ForbiddenStatementsAreAnIncompleteSearch")]),
-    Mutation("outcomes-from-two-producers", "src/clients/wallet/confirmed_outcomes.cpp",
-             "PROOFLEDGER_RETURN_IF_ERROR(results);", "if (!results) return {};",
-             [Test("payout_tests", "CosignedLegs.RefusesAHistoryThatOnlyOneProducerServes")]),
-    Mutation("submission-uses-unverified-connection", "src/clients/client/submission_sender.cpp",
-             "pool_.get_connection_id(producer_index) <= connection_id_max_", "pool_.is_connected(producer_index)",
-             [Test("client_tests", "ConnectionLimit.NewConnectionGetsNoResendUntilItIsAllowed")]),
-    Mutation("connections-share-one-anchor", "src/clients/client/anchor_tracker.cpp", "anchors_[connection_id]",
-             "anchors_[connection_id * 0]",
-             [Test("client_tests", "AnchorTracker.KeepsTheHighestReceiptOfEachConnection")]),
-    Mutation("account-proof-is-no-anchor", "src/clients/client/anchor_tracker.cpp",
-             "record_block(connection_id, account->finality, std::nullopt);", "std::ignore = account;",
-             [Test("client_tests", "AnchorTracker.KeepsAnAccountProofAboveTheHighestReceipt")]),
-    Mutation("unreadable-block-needs-every-answer", "src/clients/wallet/confirmed_outcomes.cpp",
-             "answer_count == producer_count", "answer_count >= 2",
-             [Test("payout_tests", "CosignedLegs.OmitsOnlyABlockThatIsLostOrThatEveryProducerLacks")]),
     Mutation("any-claim-confirms-a-refusal", "src/clients/client/submission_tracker.cpp", "if (first_producer ||",
              "if (entry.rejecting_producer || entry.untrusted_receipt_producer ||",
-             [Test("client_tests", "MixedClaimTest.ThirdProducerDecides")]),
+             list_tests("MixedClaimTest.ThirdProducerDecides")),
+    Mutation("other-fields-count-as-paid", ATTEMPTS, "last.status = PaymentState::conflict;", "",
+             list_tests("PayerTest.OtherFieldsAreAConflict")),
+    Mutation("retry-repeats-any-operation", ATTEMPTS, "&& has_same_operation(payment, last);", ";",
+             list_tests("PayerTest.AbortedAttemptIsNotRetriedAndCanBeCorrected")),
+    Mutation("correction-replaces-any-attempt", ATTEMPTS, "payment.replaced_attempt == last.attempt",
+             "(payment.replaced_attempt && last.attempt < 3)",
+             list_tests("PayerTest.StaleWorkerDoesNotUndoACorrection")),
+    disable_condition("failure-without-id-proof", PAYER, "result.status == PaymentState::failed",
+                      list_tests("PayerTest.RetryMakesOneAttemptAndRepeatsFollowIt")),
+    disable_condition("id-proof-below-receipt", PAYER, "last.proof_height < step.receipt_height",
+                      list_tests("PayerTest.DoesNotAcceptAnIdProofFromBeforeItsReceipt")),
+    disable_condition("receipts-contradict-id-proof", "src/clients/client/payment_lookup.cpp",
+                      "*status != IdStatus{query.ids[index], claims[index].attempt, claims[index].state}",
+                      list_tests("PayerTest.DoesNotReportAFailureThatTheIdProofContradicts")),
+    disable_condition("chosen-nonce-ignores-retry", "src/clients/client/payment.cpp",
+                      "result.get_height() > final_height", list_tests("PaymentTest.PaysOnceIfItsRetryArrivesFirst")),
+    Mutation("connection-is-not-checked", GUARD, "has_mismatch_ || newest.empty()", "true",
+             list_tests("ChainGuardTest.SendsNothingToAChainWithAnotherHeader")),
+    Mutation("one-producer-ends-the-chain", GUARD, "std::min<size_t>(2, pool_.get_indexes().size())", "1",
+             list_tests("ChainGuardTest.OneProducerThatReplaysAnOldStateStopsNothing")),
+    disable_check("statement-ignores-opening-proof", "src/clients/wallet/statement_balances.cpp",
+                  'compare_balance("opening", page.opening_balance, proven.opening_balance)',
+                  [Test("wallet_tests", "StatementBalancesTest.ProofsOutweighAllProducers")]),
+    Mutation("one-producer-confirms-a-statement", "src/clients/wallet/statement_balances.cpp", "is_equal) >= 2",
+             "is_equal) >= 1", [Test("wallet_tests", "StatementBalancesTest.OneProducerAloneConfirmsNothing")]),
 ]
