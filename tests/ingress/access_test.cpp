@@ -12,7 +12,7 @@ using enum RefusalReason;
 
 class IngressAccessTest : public IngressTest {
  protected:
-  IngressAccessTest() { require_tokens(); }
+  explicit IngressAccessTest(AccountMode mode = AccountMode::legacy) : IngressTest(1, mode) { require_tokens(); }
 
   void require_tokens() {
     service->set_access_policy_source([this]() -> const AccessPolicy& { return policy; });
@@ -179,6 +179,30 @@ TEST_F(IngressAccessTest, QuotaLimitsTheLaterQueriesOfAnHttpRequest) {
   EXPECT_EQ(count_answers(2), 0);
   run_for(1s);
   EXPECT_EQ(count_answers(2), 1);
+}
+
+class IdQuotaTest : public IngressAccessTest {
+ protected:
+  IdQuotaTest() : IngressAccessTest(AccountMode::ids) {}
+
+  /// Returns the result of the second look-up of 40 numbered ids under a quota of 2 queries a second.
+  std::string repeat_lookup(const std::string& prefix, const std::string& suffix = "") {
+    const NodeId client = connect_client(issue_token({.accounts = {AccountRange()}, .queries_per_second = 2}));
+    PaymentsQuery request;
+    for (int number = 0; number < 40; ++number)
+      request.ids.push_back(make_attempt(fmt::format("{}{:02}{}", prefix, number, suffix)).id);
+    EXPECT_EQ(get_query_code(client, request), "ok");
+    return get_query_code(client, request);
+  }
+};
+
+TEST_F(IdQuotaTest, LookupCountsItsSlotsOrItsReceipts) {
+  std::vector<Transaction> payments(40);
+  for (int number = 0; number < 40; ++number) payments[number] = make_payment(fmt::format("paid-{:02}", number));
+  commit_block(payments);
+  EXPECT_EQ(repeat_lookup("unused-"), "ok");
+  EXPECT_EQ(repeat_lookup("unused-", "-x"), "quota_exceeded");
+  EXPECT_EQ(repeat_lookup("paid-"), "quota_exceeded");
 }
 
 TEST_F(IngressAccessTest, MoreConnectionsGainATokenNoLargerShare) {

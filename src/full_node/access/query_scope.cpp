@@ -53,7 +53,14 @@ QueryScope get_scope(const BulkLookupQuery& query) {
 }
 
 QueryScope get_scope(const PaymentsQuery& query) {
-  return {.account_ids = {query.account_id}, .cost = std::max<size_t>(query.ids.size(), 1)};
+  // The states of consecutive ids are in one entry. The receipts are charged once their number is known.
+  const auto get_slot_start = [](const PaymentId& id) {
+    return replace_payment_number(id, get_payment_number(id) - get_state_index(id));
+  };
+  size_t slot_count = 1;
+  for (size_t index = 1; index < query.ids.size(); ++index)
+    slot_count += get_slot_start(query.ids[index - 1]) == get_slot_start(query.ids[index]) ? 0 : 1;
+  return {.account_ids = {query.account_id}, .cost = slot_count};
 }
 
 size_t get_page_cost(uint32_t entry_count_max) {

@@ -35,7 +35,8 @@ class ClientServiceImplementation final : public ClientService {
         lookup_(dependencies, sessions_, reader_, index_writer_),
         delivery_(dependencies, sessions_, lookup_),
         admission_(dependencies, sessions_, delivery_),
-        queries_(dependencies, sessions_, reader_, lookup_) {}
+        queries_(dependencies, sessions_, reader_, lookup_,
+                 std::bind_front(&RequestGate::charge_transactions, &gate_)) {}
 
   void on_connected(NodeId peer) override { gate_.open_remote_session(peer); }
   void on_disconnected(NodeId peer) override { sessions_.close_session(peer); }

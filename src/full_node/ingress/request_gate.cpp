@@ -85,6 +85,14 @@ std::optional<QueryError> RequestGate::check_query(NodeId client, const Query& q
                               *grant.queries_per_second);
 }
 
+void RequestGate::charge_transactions(NodeId client, const PaymentsQuery& query, size_t transaction_count) {
+  if (!sessions_.is_open(client)) return;
+  const Result<GrantPtr>& identity = sessions_.get_identity(client).grant;
+  if (!identity || !(*identity)->queries_per_second) return;
+  const size_t charged_count = std::min(get_query_scope(query).cost, transaction_count);
+  usage_by_token_[(*identity)->token_id.value()].queries.charge_units(transaction_count - charged_count);
+}
+
 void RequestGate::add_status(NodeStatus& status) const {
   status.numbers["token_registry_outdated"] = get_policy_().is_outdated() ? 1 : 0;
 }

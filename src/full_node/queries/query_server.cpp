@@ -66,11 +66,12 @@ bool has_permanent_answer(const Executor& executor, const Query& query) {
 }  // namespace
 
 QueryServer::QueryServer(const ClientService::Dependencies& dependencies, ClientSessions& sessions,
-                         FinalBlockReader& reader, ReceiptLookup& lookup)
+                         FinalBlockReader& reader, ReceiptLookup& lookup, TransactionCharger charge_transactions)
     : dependencies_(dependencies),
       sessions_(sessions),
       reader_(reader),
       lookup_(lookup),
+      charge_transactions_(std::move(charge_transactions)),
       job_queue_(dependencies.runtime.scheduler.create_job_queue("query", dependencies.settings.reader_thread_count)),
       queue_({.capacity = queued_query_count_max,
               .running_batch_count_max = running_queries_per_thread * dependencies.settings.reader_thread_count},
@@ -183,6 +184,8 @@ void QueryServer::look_up_payments(const Ticket& ticket, const PaymentsQuery& qu
     return finish_query(ticket, make_unknown_account_error(query.account_id, height));
   }
   PaymentsLookupInput input = lookup_.prepare_payments_lookup(query);
+  charge_transactions_(ticket.client, query,
+                       input.transactions.final_keys.size() + input.transactions.pending_keys.size());
   auto read_receipts = [this, ticket, height, keys = std::move(input.transactions)](std::optional<IdProof> proof) {
     read_history(ticket, [height, keys, proof = std::move(proof)](HistoryReader& history) -> Result<PaymentsAnswer> {
       auto transactions = answer_bulk_lookup(history, keys);

@@ -9,8 +9,10 @@ namespace proofledger {
 /// Answers each query exactly once. Reads that may block, and the encoding of large answers, run on reader threads.
 class QueryServer {
  public:
+  using TransactionCharger = std::function<void(NodeId, const PaymentsQuery&, size_t transaction_count)>;
+
   QueryServer(const ClientService::Dependencies& dependencies, ClientSessions& sessions, FinalBlockReader& reader,
-              ReceiptLookup& lookup);
+              ReceiptLookup& lookup, TransactionCharger charge_transactions);
 
   void answer_query(NodeId client, QueryRequest request);
   void add_status(NodeStatus& status) const;
@@ -59,6 +61,7 @@ class QueryServer {
   ClientSessions& sessions_;
   FinalBlockReader& reader_;
   ReceiptLookup& lookup_;
+  TransactionCharger charge_transactions_;
   JobQueue& job_queue_;
   FairQueue<QueryRequest> queue_;
   ConfirmationQueue confirmations_;
