@@ -75,8 +75,8 @@ class PayoutFileTest : public testing::Test {
 TEST_F(PayoutFileTest, ReadsOrdinaryFiles) {
   for (const char* text : {
            "id,recipient,amount\na,42,1234.5\nb,2,3\n",
-           "\xEF\xBB\xBFPayroll in \"Euro Logistics\";;\r\n2;1.237,50\r\n\r\nAmount;RECIPIENT; Id ;Currency\r\n"
-           "1.234,50;PL-0000000042-1135;a;usd\r\n;;\r\n3,00;2.0; b \r\n1.237,50;;Total\r\n",
+           ("\xEF\xBB\xBFPayroll in \"Euro Logistics\";;\r\n2;1.237,50\r\n\r\nAmount;RECIPIENT; Id ;Currency\r\n"
+            "1.234,50;PL-0000000042-1135;a;usd\r\n;;\r\n3,00;2.0; b \r\n1.237,50;;Total\r\n"),
            "id\trecipient\tamount\treference\na\t42\t$1,234.50\tx\nb\t2\t3.000\n\tTotal\t$1,237.50\nPrepared by: RM\n",
            "id|recipient|amount\na|42|1 234,50 USD\nb|2|3\n",
            "\"id\",\"recipient\",\"amount\"\n\"a\",\"42\",\"1'234.50\"\nb,2,3.0",
