@@ -18,11 +18,12 @@ class RowErrors {
   static constexpr size_t listed_count_max = 20;
 
   /// Errors after the first `stored_count_max` are only counted.
-  explicit RowErrors(std::filesystem::path path, size_t stored_count_max = SIZE_MAX)
+  explicit RowErrors(std::filesystem::path path, size_t stored_count_max = 1'000'000)
       : path_(std::move(path)), stored_count_max_(stored_count_max) {}
 
   void add_error(uint64_t line_number, Error error);
   const std::filesystem::path& get_path() const { return path_; }
+  uint64_t get_error_count() const { return error_count_; }
   /// Ascending by line number.
   const std::vector<RowError>& list_errors();
   /// Fails with the first error's code. The message has the first listed_count_max errors, and the count of all.

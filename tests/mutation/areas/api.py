@@ -38,7 +38,7 @@ MUTATIONS = [
              "",
              [Test("ingress_tests", "HttpPaymentsTest.ResubmissionOfAFailedAttemptReportsTheLaterOne")]),
     Mutation("payments-query-ignores-the-scope", "src/full_node/access/query_scope.cpp",
-             "{.account_ids = {query.account_id}, .cost = std::max<size_t>(query.ids",
-             "{.cost = std::max<size_t>(query.ids",
+             "{.account_ids = {query.account_id}, .cost = slot_count",
+             "{.cost = slot_count",
              [Test("ingress_tests", "IngressAccessTest.ScopedTokenReadsOnlyItsAccounts")]),
 ]
