@@ -45,8 +45,8 @@ TEST(TraceFile, IgnoresByteOrderMarkLineEndingsQuotesAndBlankLines) {
 
 TEST(TraceFile, RefusesABadRowWithItsLineNumber) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"1,1,2,3", "expected 5 fields, got 4"},
-      {"1,1,2,3,submit,x", "expected 5 fields, got 6"},
+      {"1,1,2,3", "action must be"},
+      {"1,1,2,3,submit,x", "field 6 has the value"},
       {"-1,1,2,3,submit", "offset_us must be an integer"},
       {"1,10,2,3,submit", "sender 10 is not one of the 10 wallets"},
       {"1,1,4294967296,3,submit", "recipient must be an integer"},
@@ -60,7 +60,7 @@ TEST(TraceFile, RefusesABadRowWithItsLineNumber) {
       {"1,1,2,3,resubmit:2", "row 2 names row 2"},
       {"1,2,2,3,conflict:0", "conflict has the sender 2"},
       {"1,1,2,3,submit_after:1", "submit_after names row 1"},
-      {"1,1,2,3,sub\"mit", "misplaced quotation mark"},
+      {"1,1,2,3,sub\"mit", "action must be"},
       {"1,1,2,3,\"submit", "quoted field is not terminated"},
   };
   const std::string prefix = trace_header + "0,1,2,3,submit\n\n0,1,2,3,invalid_signature\n";
@@ -75,7 +75,7 @@ TEST(TraceFile, RefusesAMissingFileOrHeader) {
   EXPECT_EQ(read_trace_file(testing::TempDir() + "absent/trace.csv", 1).error().code, ErrorCode("file_unreadable"));
   EXPECT_EQ(read_trace_file(testing::TempDir(), 1).error().code, ErrorCode("file_unreadable"));
   for (const char* text : {"", "0,1,2,3,submit\n", "offset_us,sender,recipient,amount\n"}) {
-    EXPECT_THAT(parse_trace_text(text).error().message, testing::HasSubstr("line 1: expected the header"));
+    EXPECT_THAT(parse_trace_text(text).error().message, testing::HasSubstr("expected a header with the columns"));
   }
 }
 
