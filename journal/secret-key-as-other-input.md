@@ -15,4 +15,8 @@ For a secret from another source no check exists: the command line is byte-ident
 
 **Cost.** A key has about 0.1 bit less entropy.
 
-Requiring a prefix or check digits was rejected later. The SDK, genesis files and every other Ed25519 tool give bare digits, so users would add the prefix themselves, to a secret too.
+**Later fix.** Commands now print and require `plpub-DIGITS-CRC32`, and `key create` no longer draws again. The objection below holds for a prefix alone,
+but a checksum cannot be typed: it takes code that has the public key. CRC-32 was chosen over Bech32m because every language's standard library has it, so a program
+can write `accounts.csv` without a dependency. Genesis files, receipts and HTTP keep bare digits, which programs write. `test_imported_secret_is_never_taken_as_a_public_key` now passes.
+
+A prefix or check digits had been rejected before. The SDK, genesis files and every other Ed25519 tool give bare digits, so users would add the prefix themselves, to a secret too.

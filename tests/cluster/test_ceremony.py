@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import zlib
 from pathlib import Path
 
 from harness import ClusterTestCase, run_command, wait_until
@@ -98,7 +99,8 @@ class CeremonyTest(ClusterTestCase):
         result = chain.run_as_wallet("membership", "submit", change)
         shown = run_command("membership", "show", checkpoint=result["checkpoint"], **chain.connection)
         self.assertEqual((shown["epoch"], shown["checkpoint"]), (2, result["checkpoint"]))
-        self.assertNotIn(chain.governance_keys[0], shown["membership"]["governance_keys"])
+        listed_keys = shown["membership"]["governance_keys"]
+        self.assertEqual([key.split("-")[1] in listed_keys for key in chain.governance_keys], [False, True, True])
         relay = chain.nodes["validator-1"]
         wait_until("the validator listens on its new address", lambda: count_listening_sockets(relay.process.pid) == 2)
         self.assert_receipt_verifies()
@@ -106,8 +108,11 @@ class CeremonyTest(ClusterTestCase):
     def test_assembly_refuses_bad_parts(self):
         chain = self.chain
         key = chain.account_rows[0][1]
+        identity_point = bytes([1] + [0] * 31)
+        weak_key = f"plpub-{identity_point.hex()}-{zlib.crc32(identity_point):08x}"
         for rows, code, message in (([[1, key, 5, "USD", 1]], "accounts_invalid", "expected 0"),
-                                    ([[0, "01" + "00" * 31, 5, "USD", 1]], "accounts_invalid", "not a valid Ed25519"),
+                                    ([[0, weak_key, 5, "USD", 1]], "accounts_invalid", "not a valid Ed25519"),
+                                    ([[0, key.split("-")[1], 5, "USD", 1]], "accounts_invalid", "plpub-"),
                                     ([[0, key, 5, "", 1]], "accounts_invalid", "currency"),
                                     ([[0, key, 5, "USD", 0]], "accounts_invalid", "registrar"),
                                     ([[index, key, 2**62, "USD", 1] for index in range(2)], "supply_overflow", "")):

@@ -5,7 +5,6 @@ import resource
 import subprocess
 
 from harness import BIN_DIRECTORY, SMALL_CLUSTER, ClusterTestCase, run_command, write_csv
-from known_failure import expect_known_failure
 
 
 class OutputFileTest(ClusterTestCase):
@@ -112,12 +111,11 @@ class OutputFileTest(ClusterTestCase):
 
     def test_imported_secret_is_never_taken_as_a_public_key(self):
         # Any 32 bytes are a valid secret, including those of a public key.
-        secret = run_command("key", "create", self.get_path("source.key"))["public_key"]
+        secret = run_command("key", "create", self.get_path("source.key"))["public_key"].split("-")[1]
         process = subprocess.run([BIN_DIRECTORY / "proofledger", "wallet", "open", "--registrar=0", "--public-key",
                                   secret, "--cluster", self.cluster.directory], capture_output=True, check=False)
-        self.assertIn(process.returncode, (0, 2))
-        with expect_known_failure("a secret from another source can be a valid public key"):
-            self.assertEqual(process.returncode, 2)
+        self.assertEqual(process.returncode, 2)
+        self.assertNotIn(secret.encode(), process.stdout + process.stderr)
 
     def test_new_secret_is_never_taken_as_a_public_key(self):
         for index in range(150):

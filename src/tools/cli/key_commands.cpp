@@ -1,4 +1,4 @@
-#include "base/hex.hpp"
+#include "chain/public_key_text.hpp"
 #include "cli/commands.hpp"
 #include "cli/wallet_session.hpp"
 #include "files/key_file.hpp"
@@ -15,10 +15,7 @@ struct RotationOptions {
 /// The key is durable when this returns.
 Result<KeySeed> create_key_file(const std::filesystem::path& path) {
   KeySeed seed;
-  // A secret that is given as a public key by mistake is then always refused.
-  do {
-    get_native_random_source().fill_bytes(seed.bytes);
-  } while (is_valid_public_key(PublicKey{seed.bytes}));
+  get_native_random_source().fill_bytes(seed.bytes);
   return write_key_file(std::filesystem::absolute(path), seed).map([&] { return seed; });
 }
 
@@ -32,7 +29,7 @@ Result<KeySeed> read_durable_key_file(const std::filesystem::path& path) {
 }
 
 CommandOutput describe_key(const KeySeed& seed) {
-  return {.json = {{"public_key", format_hex(SigningKey(seed).get_public_key())}}};
+  return {.json = {{"public_key", format_public_key(SigningKey(seed).get_public_key())}}};
 }
 
 // The new key is on disk before the rotation is signed, and the old file is never touched. Whatever happens, one of the
@@ -62,7 +59,7 @@ Result<CommandOutput> run_rotation(const RotationOptions& options) {
   if (!height)
     return make_error(height.error().code, "{}; keep both key files, and repeat the command", height.error().message);
   return CommandOutput{.json = {{"wallet", options.wallet.account_id},
-                                {"public_key", format_hex(new_key)},
+                                {"public_key", format_public_key(new_key)},
                                 {"key_file", options.new_key_file.string()},
                                 {"height", *height}}};
 }

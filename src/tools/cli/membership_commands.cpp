@@ -2,6 +2,7 @@
 
 #include "api/json.hpp"
 #include "chain/membership_json.hpp"
+#include "chain/public_key_text.hpp"
 #include "cli/commands.hpp"
 #include "cli/governance_signing.hpp"
 #include "cli/membership_options.hpp"
@@ -70,7 +71,7 @@ CommandOutput describe_epoch(const ChainContext& chain) {
   output.text +=
       fmt::format("custody: {}\ngovernance: {} of {} keys\n", describe_custody_policy(membership.custody_policy),
                   membership.governance_threshold, membership.governance_keys.size());
-  for (const PublicKey& key : membership.governance_keys) output.text += fmt::format("  {}\n", format_hex(key));
+  for (const PublicKey& key : membership.governance_keys) output.text += fmt::format("  {}\n", format_public_key(key));
   output.text += format_member_list(NodeRole::producer, membership.producers) +
                  format_member_list(NodeRole::prover, membership.provers) +
                  format_member_list(NodeRole::validator, membership.validators);
@@ -179,8 +180,8 @@ void add_draft_options(CLI::App& command, MembershipOptions& options) {
                   "Admit a node, or those of a directory of files");
   add_list_option(command, "--remove", edit.removals, "MEMBER", "Remove a member");
   add_attribute_options(command, edit);
-  add_list_option(command, "--add-governance-key", edit.added_governance_keys, "HEX", "A public key");
-  add_list_option(command, "--remove-governance-key", edit.removed_governance_keys, "HEX", "A public key");
+  add_list_option(command, "--add-governance-key", edit.added_governance_keys, "KEY", "A public key");
+  add_list_option(command, "--remove-governance-key", edit.removed_governance_keys, "KEY", "A public key");
   add_threshold_option(command, edit);
   add_list_option(command, "--status-urls", options.status_urls, "URL",
                   "URLs of the producers, to ask which members are offline (default: the cluster's)")

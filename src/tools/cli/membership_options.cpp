@@ -1,6 +1,6 @@
 #include "cli/membership_options.hpp"
 
-#include "base/hex.hpp"
+#include "chain/public_key_text.hpp"
 #include "cli/integer_option.hpp"
 
 namespace proofledger {
@@ -63,7 +63,7 @@ void append_signers(CommandOutput& output, const Membership& membership,
       fmt::format("It has {} of the {} required signatures.\n", signatures.size(), membership.governance_threshold);
   boost::json::array signers;
   for (const GovernanceSignature& signature : signatures) {
-    const std::string signer = format_hex(membership.governance_keys[signature.key_index]);
+    const std::string signer = format_public_key(membership.governance_keys[signature.key_index]);
     output.text += fmt::format("  {}\n", signer);
     signers.emplace_back(signer);
   }

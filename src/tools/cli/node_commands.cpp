@@ -123,7 +123,7 @@ void add_assembly_command(CommandLine& command_line) {
   command
       .add_option("MEMBER_FILE", options->member_paths, "Member files or directories of them, in the order of indexes")
       ->required();
-  add_list_option(command, "--governance-key", edit.added_governance_keys, "HEX", "A public key")->required();
+  add_list_option(command, "--governance-key", edit.added_governance_keys, "KEY", "A public key")->required();
   add_threshold_option(command, edit)->required();
   command
       .add_option("--accounts", options->parts.accounts_file, "Columns: wallet,public_key,balance,currency,registrar")

@@ -1,6 +1,6 @@
 #include "cli/operation_command.hpp"
 
-#include "base/hex.hpp"
+#include "chain/public_key_text.hpp"
 #include "cli/transaction_review.hpp"
 #include "client/idempotency_key.hpp"
 #include "client/payment.hpp"
@@ -174,7 +174,7 @@ class OperationRun {
     if (seed && is_account_key(*seed)) return seed;
     return make_error("wrong_key",
                       "no --key-file has the public key {} of wallet {}; to sign on separate machines, use --draft",
-                      format_hex(state->account.key), account_id);
+                      format_public_key(state->account.key), account_id);
   }
 
   Result<KeySeeds> load_signer_keys() const {

@@ -1,4 +1,5 @@
 #include "base/hex.hpp"
+#include "chain/public_key_text.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/key_options.hpp"
@@ -34,8 +35,8 @@ Status remove_foreign_signatures(TransactionDraft& draft, const WalletConnection
     const Result<FinalAccount> state = connection.make_wallet(account_id).prove_current_account();
     PROOFLEDGER_RETURN_IF_ERROR(state);
     if (state->account.key == key) continue;
-    print_progress(
-        fmt::format("ignoring a signature by {}, which is not the key of wallet {}", format_hex(key), account_id));
+    print_progress(fmt::format("ignoring a signature by {}, which is not the key of wallet {}", format_public_key(key),
+                               account_id));
     draft.set_public_key(account_id, state->account.key);
   }
   return {};

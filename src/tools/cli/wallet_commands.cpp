@@ -1,4 +1,4 @@
-#include "base/hex.hpp"
+#include "chain/public_key_text.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/operation_command.hpp"
@@ -40,10 +40,11 @@ Result<PublicKey> load_owner_key(const OpeningOptions& options) {
       return SigningKey(seed).get_public_key();
     });
   }
-  Result<PublicKey> key = parse_fixed_hex<PublicKey>(options.public_key);
+  if (options.public_key.empty())
+    return make_error(usage_error_code, "either --owner-key-file or --public-key is required");
+  Result<PublicKey> key = parse_public_key(options.public_key);
   if (key && is_valid_public_key(*key)) return key;
-  return make_error(usage_error_code,
-                    "either --owner-key-file or --public-key, with the output of \"key show\", is required");
+  return make_error(usage_error_code, "--public-key: {}", key ? "it is no valid Ed25519 key" : key.error().message);
 }
 
 Result<CurrencyCode> choose_currency(const std::string& code, Client& client, const FinalAccount& registrar) {
@@ -86,7 +87,7 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
   boost::json::object summary{{"wallet", account_id},
                               {"address", format_address(account_id)},
                               {"currency", get_currency_code({*currency})},
-                              {"public_key", format_hex(*owner_key)}};
+                              {"public_key", format_public_key(*owner_key)}};
   for (const char* name : {"status", "outcome", "height", "nonce", "idempotency_key", "attempt"}) {
     if (const boost::json::value* value = output->json.if_contains(name)) summary[name] = *value;
   }
@@ -124,7 +125,7 @@ Result<CommandOutput> run_balance(const WalletOptions& options) {
                {"final_height", state.height},
                {"pending_balance", session->format_amount(is_newer ? pending->balance : state.account.balance)},
                {"pending_height", is_newer ? executed->executed_height : state.height},
-               {"public_key", format_hex(state.account.key)},
+               {"public_key", format_public_key(state.account.key)},
                {"is_frozen", state.account.is_frozen},
                {"mode", get_account_mode_name(state.account.mode)},
                {"next_nonce", std::to_string(state.account.next_nonce)},
@@ -216,7 +217,8 @@ void add_opening_command(CommandLine& command_line, CLI::App& group) {
                      "The registrar that signs; wallet 0 in a development cluster");
   add_signing_options(command, options->operation.wallet);
   CLI::Option* public_key =
-      command.add_option("--public-key", options->public_key, "The owner's public key")->type_name("HEX");
+      command.add_option("--public-key", options->public_key, "The owner's public key, as \"key show\" prints it")
+          ->type_name("KEY");
   command.add_option("--owner-key-file", options->owner_key_file, "The owner's key file, instead")
       ->excludes(public_key)
       ->type_name("FILE");

@@ -5,6 +5,7 @@
 #include "availability/quorum_continuity.hpp"
 #include "base/hex.hpp"
 #include "chain/custody.hpp"
+#include "chain/public_key_text.hpp"
 #include "consensus/join_endorsement.hpp"
 
 namespace proofledger {
@@ -71,7 +72,7 @@ void describe_governance(const Membership& current, const Membership& next, std:
   const auto describe_difference = [&](const char* verb, const Membership& with, const Membership& without) {
     for (const PublicKey& key : with.governance_keys) {
       if (std::ranges::count(without.governance_keys, key) == 0) {
-        effects.push_back(fmt::format("{} the governance key {}.", verb, format_hex(key)));
+        effects.push_back(fmt::format("{} the governance key {}.", verb, format_public_key(key)));
       }
     }
   };

@@ -1,8 +1,8 @@
 #include "governance/genesis_assembly.hpp"
 
-#include "base/hex.hpp"
 #include "base/parallel.hpp"
 #include "chain/copy_guarantee.hpp"
+#include "chain/public_key_text.hpp"
 #include "csv/csv_reader.hpp"
 #include "deployment/genesis_accounts.hpp"
 #include "files/directory_lock.hpp"
@@ -34,8 +34,8 @@ Result<Account> parse_account(const CsvRow& row, uint64_t expected_wallet, const
   if (*wallet != expected_wallet) {
     return make_error(error_code, "wallet is {}, expected {}: ids are consecutive from 0", *wallet, expected_wallet);
   }
-  const auto key = parse_fixed_hex<PublicKey>(row.fields[1]);
-  if (!key) return make_error(error_code, "public_key of wallet {} is not 64 hexadecimal digits", *wallet);
+  const auto key = parse_public_key(row.fields[1]);
+  if (!key) return make_error(error_code, "public_key of wallet {}: {}", *wallet, key.error().message);
   const auto balance = parse_csv_integer("balance", row.fields[2], amount_max);
   PROOFLEDGER_RETURN_IF_ERROR(balance);
   const auto currency = parse_currency(row.fields[3], currencies);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/hex.hpp"
+#include "chain/public_key_text.hpp"
 #include "csv/csv_reader.hpp"
 
 namespace proofledger {
@@ -169,10 +170,10 @@ void edit_custody_policy(Membership& membership, const MembershipEdit& edit) {
 }
 
 Result<PublicKey> parse_governance_key(const std::string& text) {
-  const auto key = parse_fixed_hex<PublicKey>(text);
+  const auto key = parse_public_key(text);
   if (key && is_valid_public_key(*key)) return *key;
   // The argument may be a secret key, so it is not quoted.
-  return make_error(error_code, "a governance key is not a public key as `key create` prints it");
+  return make_error(error_code, "a governance key is invalid: {}", key ? "it is no Ed25519 key" : key.error().message);
 }
 
 Status edit_governance(Membership& membership, const MembershipEdit& edit) {

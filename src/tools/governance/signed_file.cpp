@@ -2,6 +2,7 @@
 
 #include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
+#include "chain/public_key_text.hpp"
 
 namespace proofledger {
 
@@ -17,7 +18,7 @@ Status add_governance_signature(const Membership& membership, const Hash& digest
   const auto found = std::ranges::find(keys, key.get_public_key());
   if (found == keys.end()) {
     return make_error("governance_unauthorized", "public key {} is not a governance key of epoch {}",
-                      format_hex(key.get_public_key()), membership.epoch);
+                      format_public_key(key.get_public_key()), membership.epoch);
   }
   insert_signature(signatures, {static_cast<uint32_t>(found - keys.begin()), key.sign(digest.bytes)});
   return {};
