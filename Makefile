@@ -25,6 +25,8 @@ test-mutations:
 	@scripts/install-dependencies.sh test
 	@scripts/build.sh release test_programs
 	@python3 -B tests/mutation/run_mutations.py
+	@scripts/build.sh release programs
+	@npm --prefix sdk run --silent test:mutations
 
 # Example: make check-history OPTIONS='--seconds 300 --seed 7 --validators 21'
 check-history: build

@@ -38,14 +38,17 @@ export async function benchmarkPayments(): Promise<void> {
       });
     }
     const { height } = await wallet.getAccount();
-    const cursor = `${height + 1}-0`;
     await cluster.runCommand("bench", "--rate", "500", "--seconds", "40");
     await measure("verified stream of small blocks", 20_000, async () => {
-      assert.ok((await countItems(cluster.createClient().streamOutcomes({ cursor, follow: false }))) > 19_000);
+      assert.ok(
+        (await countItems(cluster.createClient().streamOutcomes({ fromHeight: height + 1, follow: false }))) > 19_000,
+      );
     });
-    await measure("statement", 100_000, async () => {
-      assert.equal(await countItems(client.readStatement(4, { toHeight: height })), 100);
-    });
+    for (const verify of [true, false]) {
+      await measure(verify ? "verified statement" : "unverified statement", 100_000, async () => {
+        assert.equal(await countItems(client.readStatement(4, { toHeight: height, verify })), 100);
+      });
+    }
   } finally {
     await cluster.stop();
   }

@@ -17,6 +17,23 @@ export class VerificationError extends LedgerError {
 }
 
 /**
+ * The chain no longer has a block that the client has verified (`chain_mismatch`), that a cursor names
+ * (`cursor_invalid`) or that a saved receipt has (`receipt_lost`).
+ * The blocks up to `lastCommonHeight` have survived. It is undefined if no verified generation declares the loss.
+ */
+export class LostBlockError extends LedgerError {
+  override name = "LostBlockError";
+
+  constructor(
+    code: "chain_mismatch" | "cursor_invalid" | "receipt_lost",
+    message: string,
+    readonly lastCommonHeight: number | undefined,
+  ) {
+    super(code, message);
+  }
+}
+
+/**
  * The operation has no verified outcome: it may have executed, or may execute later.
  * Call again with the same idempotency key. Never pay it with a new key.
  */
@@ -37,4 +54,8 @@ export class UnresolvedError extends LedgerError {
 
 export function toError(thrown: unknown): Error {
   return thrown instanceof Error ? thrown : new Error(String(thrown));
+}
+
+export function hasErrorCode(error: unknown, ...codes: string[]): error is LedgerError {
+  return error instanceof LedgerError && codes.includes(error.code);
 }

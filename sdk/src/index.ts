@@ -1,32 +1,35 @@
 export { Client, type ClientOptions, type TransactionKey } from "./client.js";
-export { LedgerError, UnresolvedError, VerificationError } from "./errors.js";
-export type { AccountProof } from "./format/account.js";
+export { LedgerError, LostBlockError, UnresolvedError, VerificationError } from "./errors.js";
+export type { AccountMode, AccountProof, IdProof } from "./format/account.js";
 export type { Operation } from "./format/operation.js";
+export { derivePaymentId, type PaymentAttempt } from "./format/payment-id.js";
 export type { Outcome, Receipt } from "./format/receipt.js";
+export { encodeReference, formatReference } from "./format/reference.js";
+export { type AccountName, formatAddress, formatAmount, parseAccountName, parseAmount } from "./format/text.js";
 export {
   getCosigningMessage,
   getSigningMessage,
   type Transaction,
   type UnsignedTransaction,
 } from "./format/transaction.js";
-export { derivePaymentId, type PaymentAttempt } from "./format/payment-id.js";
-export { encodeReference, formatReference } from "./format/reference.js";
-export { type AccountName, formatAddress, formatAmount, parseAccountName, parseAmount } from "./format/text.js";
-export type { StatementRange, StreamedOutcome, StreamOptions } from "./history.js";
-export type { AccountState, TransactionStatus } from "./session.js";
+export type { StatementPage, StatementRange } from "./history/statement.js";
+export type { StreamedOutcome, StreamOptions } from "./history/stream.js";
+export type { AccountState, TransactionStatus } from "./session/session.js";
 export { createSigner, readDevelopmentKey, readKeyFile, type Signer } from "./signer.js";
-export type { OutcomeEntry, StatementPage } from "./transport/responses.js";
+export type { OutcomeEntry } from "./transport/responses.js";
 export type { FinalIds } from "./verification/id-proof.js";
 export type { FinalAccount, FinalOutcome } from "./verification/proofs.js";
 export type { FinalRegistry } from "./verification/registry.js";
 export { type TrustOptions, Verifier } from "./verifier.js";
 export type { AtomicTransferRequest, Cosigner, FreezeRequest, Leg, SupplyRequest } from "./wallet/currency-requests.js";
-export { FileStore } from "./wallet/file-store.js";
-export {
-  deriveReference,
-  type OpenAccountRequest,
-  type PaymentRequest,
-  type RotateKeyRequest,
+export { deriveReference } from "./wallet/intent.js";
+// eslint-disable-next-line @typescript-eslint/no-deprecated
+export { FileStore } from "./wallet/removed-store.js";
+export type {
+  AbortRequest,
+  KeyRequest,
+  OpenAccountRequest,
+  PaymentRequest,
+  RotateKeyRequest,
 } from "./wallet/requests.js";
-export type { PaymentStore, Reservation, ReservationRequest } from "./wallet/store.js";
-export type { UnresolvedRow, Wallet, WalletOptions } from "./wallet/wallet.js";
+export type { BatchRow, RefusedRow, UnresolvedRow, Wallet, WalletOptions } from "./wallet/wallet.js";

@@ -1,4 +1,3 @@
-import { VerificationError } from "./errors.js";
 import { genesisCodec, handoverCodec } from "./format/chain.js";
 import { defineList, parseFile } from "./format/codec.js";
 import { type FieldTypes, validateFields } from "./format/fields.js";
@@ -7,7 +6,7 @@ import { receiptCodec } from "./format/receipt.js";
 import { registryProofCodec } from "./format/registry.js";
 import { ChainVerifier, type HandoverSource } from "./verification/chain-verifier.js";
 import { type FinalIds, verifyIdProof } from "./verification/id-proof.js";
-import { type FinalAccount, type FinalOutcome, VerifiedRecords, verifyAccountProof } from "./verification/proofs.js";
+import { type FinalAccount, type FinalOutcome, verifyAccountProof, verifyReceipt } from "./verification/proofs.js";
 import { type FinalRegistry, verifyRegistryProof } from "./verification/registry.js";
 
 /** JSON text, or the value that it parses to. */
@@ -40,12 +39,7 @@ export class Verifier {
   }
 
   async verifyReceipt(receipt: JsonInput): Promise<FinalOutcome> {
-    const { transaction, proof, handovers = [] } = parseFile(receiptCodec, receipt, "receipt");
-    if (proof.records.length !== 1) {
-      throw new VerificationError("proof_invalid", `the receipt has ${proof.records.length} records, not 1`);
-    }
-    const records = await VerifiedRecords.verifyProof(this.#chain, proof, await this.#addHandovers(handovers));
-    return records.extractOutcome(0, transaction);
+    return verifyReceipt(this.#chain, parseFile(receiptCodec, receipt, "receipt"));
   }
 
   /** `handovers` lead from epoch 0 to that of the proof's certificate. */
@@ -65,11 +59,7 @@ export class Verifier {
     return verifyRegistryProof(this.#chain, parseFile(registryProofCodec, proof, "registry_proof"), source);
   }
 
-  /** Verifies all of them, because one that the proof does not need may show that its epoch had ended. */
-  async #addHandovers(json: object[]): Promise<HandoverSource> {
-    const handovers = defineList(handoverCodec).parse(json, "handovers");
-    const source = (firstEpoch: number) => Promise.resolve(handovers.slice(firstEpoch));
-    await this.#chain.followHandovers(handovers.length, source);
-    return source;
+  #addHandovers(json: object[]): Promise<HandoverSource> {
+    return this.#chain.addHandovers(defineList(handoverCodec).parse(json, "handovers"));
   }
 }

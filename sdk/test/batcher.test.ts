@@ -1,9 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Batcher } from "../src/transport/batcher.js";
 import { Deadline } from "../src/transport/deadline.js";
-import { RetryState } from "../src/transport/retry.js";
-import { Batcher } from "../src/wallet/batcher.js";
 
 void test("the items of expired calls take no capacity from later ones", async () => {
   const batches: number[][] = [];
@@ -15,9 +14,7 @@ void test("the items of expired calls take no capacity from later ones", async (
     },
   );
   const results = await Promise.allSettled(
-    [0, Infinity, 0, Infinity, 0].map((timeoutMs, index) =>
-      batcher.processItem(index, new RetryState(new Deadline(timeoutMs), 1)),
-    ),
+    [0, Infinity, 0, Infinity, 0].map((timeoutMs, index) => batcher.processItem(index, new Deadline(timeoutMs))),
   );
   assert.deepEqual(batches, [[1, 3]]);
   assert.deepEqual(

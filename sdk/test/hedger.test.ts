@@ -10,7 +10,7 @@ import { RefusalError } from "../src/transport/producer.js";
 function createPool() {
   return new ProducerPool(
     [1, 2, 3, 4].map((index) => `https://producer-${index}.invalid`),
-    {},
+    { attemptTimeoutMs: 4000 },
   );
 }
 

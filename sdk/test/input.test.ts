@@ -15,11 +15,10 @@ import {
   readKeyFile,
   Verifier,
 } from "../src/index.js";
-import { createTransfer } from "../src/wallet/requests.js";
+import { copyPaymentRequest, createTransfer } from "../src/wallet/requests.js";
 import { createTemporaryDirectory } from "./support/cluster.js";
 import { startMockProducer } from "./support/mock-producer.js";
-import { vectors } from "./support/vectors.js";
-import { MemoryStore } from "./support/wallets.js";
+import { addRegistry, vectors } from "./support/vectors.js";
 
 const { genesis } = vectors;
 
@@ -44,33 +43,52 @@ test("an invalid payment request names its field", () => {
     [{ sender: 5 }, "request_invalid"],
     [{ dryRun: true }, "request_invalid"],
     [{ constructor: 1 }, "request_invalid"],
-    [{ allowDuplicate: "false" }, "request_invalid"],
+    [{ allowDuplicate: true }, "request_invalid"],
+    [{ retryFailed: "false" }, "request_invalid"],
+    [{ replacesAttempt: -1 }, "request_invalid"],
+    [{ replacesAttempt: 0.5 }, "request_invalid"],
+    [{ replacesAttempt: 65_535 }, "request_invalid"],
+    [{ idempotencyKey: "\ud800" }, "idempotency_key_invalid"],
     [{ idempotencyKey: "" }, "idempotency_key_invalid"],
     [{ idempotencyKey: 7 }, "idempotency_key_invalid"],
     [{ idempotencyKey: "k".repeat(256) }, "idempotency_key_invalid"],
   ];
   for (const [fields, code] of cases) {
     const request = { idempotencyKey: "key", recipient: 2, amount: "1", ...fields } as PaymentRequest;
-    assert.throws(() => createTransfer(request, { code: "USD", decimalCount: 2 }), { code });
+    assert.throws(() => createTransfer(copyPaymentRequest(request), { code: "USD", decimalCount: 2 }), { code });
   }
 });
 
 test("every call refuses an unknown or mistyped option before any connection", async (context) => {
   const client = new Client({ genesis, urls: [await startMockProducer(context, () => assert.fail())], timeoutMs: 1 });
   const signer = createSigner(Buffer.alloc(32));
-  const store = { reserveNonces: () => assert.fail(), findReservations: () => assert.fail() };
-  const wallet = client.createWallet({ account: 1, signer, store });
+  const wallet = client.createWallet({ account: 1, signer });
   const [idempotencyKey, key] = ["a", signer.publicKey];
   const calls = [
     () => new Verifier({ genesis, checkPoint: "" } as never),
-    () => client.createWallet({ account: 1, signer, store, currency: "JPY" } as never),
-    () => client.createWallet({ account: 1, signer } as never),
-    () => client.createWallet({ account: 1, signer: Promise.resolve(signer), store } as never),
+    () => client.createWallet({ account: 1, signer, currency: "JPY" } as never),
+    () => client.createWallet({ account: 1, signer, earlierKeys: "some" } as never),
+    () => client.createWallet({ account: 1, signer, firstNonce: 5n } as never),
+    () => client.createWallet({ account: 1, signer: Promise.resolve(signer) } as never),
     () => client.streamOutcomes({ acount: 1 } as never).next(),
     () => client.streamOutcomes({ verify: 0 } as never).next(),
     () => client.streamOutcomes({ cursor: null } as never).next(),
     () => client.readStatement(1, { from: "2027-01-01" } as never).next(),
     () => wallet.pay({ idempotencyKey, recipient: 2, amount: "1", memo: "" } as never),
+    () => client.streamOutcomes({ cursor: "5-0", fromHeight: 5 }).next(),
+    () => client.streamOutcomes({ fromHeight: -1 }).next(),
+    () => client.readStatement(1, { pageSize: 0 }).next(),
+    () => client.getStatus({ sender: 1, idempotencyKey, nonce: 0n } as never),
+    () => wallet.abortAttempt({ idempotencyKey, attempt: 65_536 }),
+    () => wallet.cancelKey({ idempotencyKey, attempt: 1 } as never),
+    ...[
+      [{ account: 2, signer }],
+      [{ account: 2, idempotencyKey }],
+      [{ account: 2, signer, idempotencyKey, attempt: -1 }],
+      [2, 2].map((account) => ({ account, signer, idempotencyKey })),
+      [1, 2].map((account) => ({ account, signer, idempotencyKey: "other" })),
+      Array.from({ length: 17 }, (_, index) => ({ account: 2 + index, signer, idempotencyKey })),
+    ].map((cosigners) => () => wallet.redeem({ idempotencyKey, account: 2, minorUnits: 1n, cosigners } as never)),
     () => wallet.payBatch(new Set() as never),
     () => wallet.openAccount({ idempotencyKey, ownerKey: key, currency: "USD", balance: "5" } as never),
     () => wallet.rotateKey({ idempotencyKey, newKey: key, account: 2 } as never),
@@ -82,6 +100,15 @@ test("every call refuses an unknown or mistyped option before any connection", a
       call.toString(),
     );
   }
+});
+
+test("a program that passes a store is told how to upgrade", async () => {
+  const client = new Client({ genesis, urls: ["http://127.0.0.1:1"] });
+  const options = { account: 1, signer: createSigner(Buffer.alloc(32)), store: {}, earlierKeys: "none" } as const;
+  const expected = { code: "option_invalid", message: /proofledger wallet import/ };
+  assert.throws(() => client.createWallet(options), expected);
+  const { FileStore } = (await import("../src/index.js")) as unknown as { FileStore: new (path: string) => object };
+  assert.throws(() => new FileStore("payments"), expected);
 });
 
 test("a reference is displayed in a form that encodes to the same bytes", () => {
@@ -100,7 +127,7 @@ test("an ownerKey or newKey that is not a point of prime order is refused before
   const url = await startMockProducer(context, () => assert.fail("unexpected request"));
   const client = new Client({ genesis, urls: [url], timeoutMs: 1000 });
   const signer = createSigner(Buffer.alloc(32, 1));
-  const wallet = client.createWallet({ account: 0, signer, store: new MemoryStore() });
+  const wallet = client.createWallet({ account: 0, signer });
   const { BASE: basePoint, ZERO: identityPoint } = ed25519.Point;
   const torsionPoints = ED25519_TORSION_SUBGROUP.map((encoding) => ed25519.Point.fromHex(encoding));
   const mixedPoints = torsionPoints
@@ -119,20 +146,9 @@ test("an ownerKey or newKey that is not a point of prime order is refused before
   }
 });
 
-test("the stream passes a block whose time is above 2^53", async (context) => {
-  const { hash, transaction } = vectors.transactions[0] ?? assert.fail();
-  const entry = { ...transaction, height: 1, index: 0, time_ms: 2 ** 64, transaction_hash: hash, outcome: "applied" };
-  const url = await startMockProducer(context, () => ({ outcomes: [entry], next_cursor: "2-0", finalized_height: 1 }));
-  const times: number[] = [];
-  for await (const outcome of new Client({ genesis, urls: [url] }).streamOutcomes({ follow: false, verify: false })) {
-    times.push(outcome.time_ms);
-  }
-  assert.deepEqual(times, [2 ** 64]);
-});
-
 test("an unknown account is reported once two producers say so, and other retryable answers are retried", async (context) => {
   const codes = ["not_ready", "not_ready", "unknown_account", "unknown_account"];
-  const respond = () => ({ status: 404, code: codes.shift(), detail: "", retryable: true });
+  const respond = addRegistry(() => ({ status: 404, code: codes.shift(), detail: "", retryable: true }));
   const urls = [await startMockProducer(context, respond), await startMockProducer(context, respond)];
   await assert.rejects(new Client({ genesis, urls }).getAccount(1), { code: "unknown_account" });
   assert.deepEqual(codes, []);

@@ -4,23 +4,14 @@ import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 
 import { Client, Verifier } from "../src/index.js";
+import { Deadline } from "../src/transport/deadline.js";
+import type { Producer } from "../src/transport/producer.js";
 import { ProducerPool } from "../src/transport/producer-pool.js";
-import { expectKnownFailure } from "./support/known-failure.js";
-import { type MockRequest, startMockProducer } from "./support/mock-producer.js";
-import { vectors } from "./support/vectors.js";
+import { createProblem, startMockProducer, withholdResponse } from "./support/mock-producer.js";
+import { addRegistry, vectors } from "./support/vectors.js";
 import { getResultCode } from "./support/wallets.js";
 
 const { genesis } = vectors;
-const emptyStatement = {
-  account_id: 1,
-  currency: "USD",
-  from_height: 1,
-  to_height: 9,
-  closed: true,
-  opening_balance: "0",
-  closing_balance: "0",
-  entries: [],
-};
 const createRefusal = (code: string, retryable: boolean) => ({ status: 400, code, detail: "", retryable });
 
 test("a response that switches protocols fails the attempt", { timeout: 60_000 }, async (context) => {
@@ -60,16 +51,20 @@ test("a nonce tree is not expanded beyond the ranges and pages that a proof can 
   }
 });
 
-test("a statement page whose cursor does not advance is not yielded", async (context) => {
-  const urls = [await startMockProducer(context, () => ({ ...emptyStatement, next_cursor: "5-0-9" }))];
-  const pages = new Client({ genesis, urls, timeoutMs: 1, attemptTimeoutMs: 30_000 }).readStatement(1);
-  await pages.next();
-  await assert.rejects(pages.next(), /did not advance from cursor 5-0/);
+test("a page that does not advance is not accepted", async (context) => {
+  const urls = [
+    await startMockProducer(
+      context,
+      addRegistry(() => ({ outcomes: [], next_cursor: "1-0", blocks: [] })),
+    ),
+  ];
+  const client = new Client({ genesis, urls, timeoutMs: 1, attemptTimeoutMs: 30_000 });
+  await assert.rejects(client.streamOutcomes({ verify: false }).next(), /an empty page below height/);
 });
 
 test("pruned is reported once every producer has said so, although they call it retryable", async (context) => {
   let requestCount = 0;
-  const respond = () => (requestCount++, createRefusal("pruned", true));
+  const respond = addRegistry(() => (requestCount++, createRefusal("pruned", true)));
   const urls = await Promise.all([0, 1, 2].map(() => startMockProducer(context, respond)));
   await assert.rejects(new Client({ genesis, urls }).getStatus({ sender: 1, nonce: 0n }), { code: "pruned" });
   assert.equal(requestCount, 3);
@@ -77,64 +72,45 @@ test("pruned is reported once every producer has said so, although they call it 
 
 test("a permanent refusal is reported only with a code that two producers gave", async (context) => {
   const codes = ["forbidden", "unknown_account", "forbidden"];
-  const respond = () => createRefusal(codes.shift() ?? "", false);
+  const respond = addRegistry(() => createRefusal(codes.shift() ?? "", false));
   const urls = await Promise.all([0, 1, 2].map(() => startMockProducer(context, respond)));
   await assert.rejects(new Client({ genesis, urls }).getAccount(1), { code: "forbidden" });
 });
 
-test("streams, statements and statuses shrink their pages until a response arrives in time", async (context) => {
-  const respond = ({ path, body }: MockRequest) => {
-    const rows = body === "" ? undefined : (JSON.parse(body) as { transactions: object[] }).transactions;
-    if ((rows?.length ?? Number(/limit=(\d+)/.exec(path)?.[1])) > 700) return new Promise(() => undefined);
-    if (rows !== undefined) return { results: rows.map(() => ({ status: "unknown", resubmit: true })), proofs: [] };
-    return path.startsWith("/v1/outcomes") ? { outcomes: [], next_cursor: "2-0", finalized_height: 1 } : emptyStatement;
-  };
-  const client = new Client({ genesis, urls: [await startMockProducer(context, respond)], attemptTimeoutMs: 500 });
-  const [stream, statement, statuses] = await Promise.all([
-    client.streamOutcomes({ follow: false, verify: false }).next(),
-    client.readStatement(1).next(),
-    client.getStatuses(Array.from({ length: 1000 }, (_, nonce) => ({ sender: 1, nonce: BigInt(nonce) }))),
-  ]);
-  assert.deepEqual([stream.done, statement.done, statuses.length], [true, false, 1000]);
-});
-
-test("a hedged second query passes producers that never answer, and stays at one that does", async () => {
+test("a hedged query passes producers that never answer, and stays at those that do", async () => {
   const pool = new ProducerPool(
-    [1, 2, 3, 4].map((port) => `http://127.0.0.1:${port}`),
-    {},
+    [1, 2, 3, 4].map((index) => `https://producer-${index}.invalid`),
+    { attemptTimeoutMs: 4000 },
   );
-  const urls: string[] = [];
-  const query = ({ url }: { url: string }) =>
-    urls.push(url) < 3 ? new Promise<never>(() => undefined) : Promise.resolve({ url });
-  const answers = [
-    await pool.runSecondQuery(pool.getProducer(), query, 1),
-    await pool.runSecondQuery(pool.getProducer(), query, 1),
-  ];
-  assert.deepEqual(answers, Array(2).fill({ url: urls[2] }));
-  assert.ok(!urls.includes(pool.getProducer().url));
+  const silentProducers = pool.listProducers().slice(0, 2);
+  let queryCount = 0;
+  const query = (producer: Producer) => (
+    queryCount++,
+    silentProducers.includes(producer) ? withholdResponse() : Promise.resolve(producer)
+  );
+  for (const expectedCount of [4, 6]) {
+    const answers = await pool.collectAnswers({ deadlines: [new Deadline(Infinity)] }, query, {
+      answerCount: 2,
+      hedgeDelayMs: 1,
+    });
+    assert.deepEqual([answers.length, queryCount], [2, expectedCount]);
+  }
 });
 
-test("one producer does not end a stream while the other reports an exhausted quota", async (context) => {
-  const urls = [
-    await startMockProducer(context, () => ({ outcomes: [], next_cursor: "1-0", finalized_height: 0 })),
-    await startMockProducer(context, () => ({ status: 429, code: "quota_exceeded", detail: "quota", retryable: true })),
-  ];
-  const stream = new Client({ genesis, urls, timeoutMs: 2000 }).streamOutcomes({ follow: false });
-  await assert.rejects(stream.next(), { code: "timeout" });
-});
-
-test("a stream without a token ends although one of two URLs always reports an exhausted quota", async (context) => {
-  const urls = [
-    await startMockProducer(context, () => ({ outcomes: [], next_cursor: "1-0", finalized_height: 0 })),
-    await startMockProducer(context, () => ({ status: 429, code: "quota_exceeded", detail: "quota", retryable: true })),
-  ];
-  const stream = new Client({ genesis, urls, timeoutMs: 3000 }).streamOutcomes({ follow: false });
-  const result = await getResultCode(stream.next().then(() => ({ outcome: "ended" })));
-  assert.match(result, /^(ended|timeout)$/);
-  expectKnownFailure("one producer's quota refusals block the confirmation", () => {
-    assert.equal(result, "ended");
+for (const [timeoutMs, expected] of [
+  [2000, "timeout"],
+  [60_000, "unknown"],
+] as const) {
+  test(`one of two URLs that reports an exhausted quota is awaited for attemptTimeoutMs, with timeoutMs ${timeoutMs}`, async (context) => {
+    const handlers = [
+      addRegistry(() => ({ results: [{ status: "unknown", resubmit: true }], proofs: [] })),
+      () => createProblem("quota_exceeded"),
+    ];
+    const urls = await Promise.all(handlers.map((handler) => startMockProducer(context, handler)));
+    const status = new Client({ genesis, urls, token: "token", timeoutMs }).getStatus({ sender: 1, nonce: 0n });
+    assert.equal(await getResultCode(status), expected);
   });
-});
+}
 
 test("a status is checked with a second producer once its quota admits the query", async (context) => {
   let refusalCount = 0;
@@ -144,7 +120,7 @@ test("a status is checked with a second producer once its quota admits the query
       ? { status: 429, code: "quota_exceeded", detail: "quota", retryable: true }
       : createResponse("pending");
   const handlers = [() => createResponse("unknown"), respondAfterQuota, respondAfterQuota];
-  const urls = await Promise.all(handlers.map((handler) => startMockProducer(context, handler)));
+  const urls = await Promise.all(handlers.map((handler) => startMockProducer(context, addRegistry(handler))));
   assert.equal((await new Client({ genesis, urls }).getStatus({ sender: 1, nonce: 0n })).status, "pending");
 });
 
@@ -161,20 +137,3 @@ for (const cursor of ["1-0", "5-1-0123456789abcdef"]) {
     assert.deepEqual([(await stream.next()).done, requestCount], [true, 1]);
   });
 }
-
-test("a false header hash counts once while another producer reports an exhausted quota", async (context) => {
-  const page = { outcomes: [], next_cursor: "6-0", finalized_height: 5 };
-  // By the order of their first header queries, the producers are honest, lying and out of quota.
-  const queriedIndexes = new Set<number>();
-  let refusalCount = 0;
-  const startProducer = (index: number) =>
-    startMockProducer(context, ({ path }) => {
-      if (!path.startsWith("/v1/blocks/")) return page;
-      const position = [...queriedIndexes.add(index)].indexOf(index);
-      if (position < 2) return { header_hash: String(position).repeat(64) };
-      return { status: 429, code: refusalCount++ < 2 ? "quota_exceeded" : "overloaded", detail: "", retryable: true };
-    });
-  const client = new Client({ genesis, urls: await Promise.all([0, 1, 2].map(startProducer)), timeoutMs: 2000 });
-  // No producer has a proof for the tie.
-  await assert.rejects(client.streamOutcomes({ cursor: `5-1-${"0".repeat(16)}` }).next(), { code: "timeout" });
-});

@@ -19,7 +19,7 @@ import {
   Verifier,
 } from "../src/index.js";
 import { startMockProducer } from "./support/mock-producer.js";
-import { vectors } from "./support/vectors.js";
+import { addRegistry, vectors } from "./support/vectors.js";
 
 const { genesis } = vectors;
 
@@ -100,7 +100,7 @@ test("addresses and amounts parse as published", () => {
   }
 });
 
-for (const { name, valid, checkpoint, receipt } of vectors.receipts) {
+for (const { name, valid, checkpoint, receipt } of [...vectors.receipts, ...vectors.id_receipts]) {
   test(`receipt is ${valid ? "accepted" : "rejected"}: ${name}`, async () => {
     const verify = async () => new Verifier({ genesis, checkpoint }).verifyReceipt(JSON.stringify(receipt));
     if (valid) assert.deepEqual(JSON.parse(JSON.stringify((await verify()).receipt)), receipt);
@@ -108,11 +108,27 @@ for (const { name, valid, checkpoint, receipt } of vectors.receipts) {
   });
 }
 
-for (const { name, valid, account_proof: proof, handovers } of vectors.account_proofs) {
+for (const { name, valid, account_proof: proof, handovers } of [
+  ...vectors.account_proofs,
+  ...vectors.id_account_proofs,
+]) {
   test(`account proof is ${valid ? "accepted" : "rejected"}: ${name}`, async () => {
     const verification = new Verifier({ genesis }).verifyAccountProof(proof, handovers);
     if (valid) assert.equal((await verification).balanceMinorUnits, BigInt(proof.proof.account.balance));
     else await assert.rejects(verification, LedgerError);
+  });
+}
+
+for (const { name, valid, keys, id_proof: proof } of vectors.id_proofs) {
+  test(`id proof is ${valid ? "accepted" : "rejected"}: ${name}`, async () => {
+    const verification = new Verifier({ genesis }).verifyIdProof(proof);
+    if (valid) {
+      const { accountId, statuses } = await verification;
+      assert.deepEqual(
+        statuses.map(({ id }) => id),
+        keys.map((key) => derivePaymentId(vectors.chain_id, accountId, key)),
+      );
+    } else await assert.rejects(verification, { code: "proof_invalid" });
   });
 }
 
@@ -156,6 +172,17 @@ test("a fork that misses the checkpoint does not block the real chain", async ()
   assert.equal((await verifier.verifyReceipt(real.receipt)).outcome, "applied");
 });
 
+test("a verifier that knows a hand-over rejects another one of its epoch as a mismatch", async () => {
+  const receipts = ["pinned at its own epoch", "fork that misses the checkpoint"].map(
+    (name) => findReceipt(name).receipt,
+  );
+  for (const [first = assert.fail(), second = assert.fail()] of [receipts, [...receipts].reverse()]) {
+    const verifier = new Verifier({ genesis });
+    await verifier.verifyReceipt(first);
+    await assert.rejects(verifier.verifyReceipt(second), { code: "chain_mismatch" });
+  }
+});
+
 test("validators of an epoch that is known to have ended finalize nothing later", async () => {
   const verifier = new Verifier({ genesis });
   await verifier.verifyReceipt(findReceipt("after two hand-overs").receipt);
@@ -167,12 +194,15 @@ test("a client fetches hand-overs page by page", async (context) => {
   const { account_proof: proof, handovers } =
     vectors.account_proofs.find((vector) => vector.valid && vector.handovers) ?? {};
   assert.ok(proof && handovers);
-  const url = await startMockProducer(context, ({ path }) => {
-    const firstEpoch = Number(/first_epoch=(\d+)/.exec(path)?.[1]);
-    if (Number.isNaN(firstEpoch))
-      return { pending: { height: 0, balance: "0", next_nonce: "0", used_nonces: [] }, account_proof: proof };
-    return { handovers: handovers.slice(firstEpoch, firstEpoch + 1) };
-  });
+  const url = await startMockProducer(
+    context,
+    addRegistry(({ path }) => {
+      const firstEpoch = Number(/first_epoch=(\d+)/.exec(path)?.[1]);
+      if (Number.isNaN(firstEpoch))
+        return { pending: { height: 0, balance: "0", next_nonce: "0", used_nonces: [] }, account_proof: proof };
+      return { handovers: handovers.slice(firstEpoch, firstEpoch + 1) };
+    }),
+  );
   const account = await new Client({ genesis, urls: [url] }).getAccount(proof.proof.account_id);
   assert.equal(account.balanceMinorUnits, BigInt(proof.proof.account.balance));
 });

@@ -1,5 +1,6 @@
 // The accounts of docs/ledger.md, and their proofs.
 
+import { VerificationError } from "../errors.js";
 import { finalityProofCodec } from "./chain.js";
 import {
   boolean,
@@ -102,6 +103,9 @@ export function hashAccountBase(account: Account, nonceTreeRoot: string | undefi
 
 export function hashAccountLeaf(baseHash: string, sections: AccountSection[] = []): string {
   if (sections.length === 0) return baseHash;
+  if (sections.some(({ type }, index) => type <= (sections[index - 1]?.type ?? -1))) {
+    throw new VerificationError("proof_invalid", "the types of sections do not ascend");
+  }
   const countSize = 4;
   const sectionsHash = hashBytes("account sections", encodeValue(sectionsCodec, sections).subarray(countSize));
   return hashBytes("extended account", Buffer.from(baseHash + sectionsHash, "hex"));

@@ -32,10 +32,15 @@ export function validateIdempotencyKey(key: string): void {
   }
 }
 
+/** Two keys have one id exactly if their results are equal. */
+export function normalizeIdempotencyKey(key: string): string {
+  return key.replace(trailingUuid, (uuid) => uuid.toLowerCase());
+}
+
 /** Returns the id in hexadecimal. */
 export function derivePaymentId(chainId: string, account: AccountName, idempotencyKey: string): string {
   validateIdempotencyKey(idempotencyKey);
-  const key = idempotencyKey.replace(trailingUuid, (uuid) => uuid.toLowerCase());
+  const key = normalizeIdempotencyKey(idempotencyKey);
   const digits = /\d{1,6}$/.exec(key)?.[0] ?? "";
   const prefix = Buffer.alloc(37, chainId, "hex");
   prefix.writeUInt8(digits.length, prefix.writeUInt32LE(parseAccountName(account), 32));

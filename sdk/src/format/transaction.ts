@@ -32,7 +32,7 @@ export interface UnsignedTransaction {
   sender: number;
   generation?: string;
   /** A transaction has either a `nonce` or a `payment`. */
-  nonce: string;
+  nonce?: string;
   payment?: PaymentAttempt;
   expiry_height: string;
   expiry_time_ms?: string;
@@ -111,7 +111,7 @@ function defineFormat2(operation: Codec<Operation>): Codec<Transaction> {
     operation,
     public_key: definePrefixed([extensionCount, authorizationKeyCount], bytes32),
     signature: signatureCodec,
-  }) as Codec<Transaction>;
+  });
 }
 
 function defineTransaction(format1: Codec<Transaction>, format2: Codec<Transaction>): Codec<Transaction> {
@@ -180,21 +180,9 @@ export function getCosigningMessage(chainId: string, transaction: UnsignedTransa
 }
 
 /** Returns the inclusive range of nonces in the transaction's outcome record. */
-export function getRecordedNonces({ nonce = noNonce, operation }: { nonce?: string; operation: Operation }): {
+export function getRecordedNonces({ nonce = noNonce, operation }: UnsignedTransaction): {
   first: string;
   last: string;
 } {
   return { first: nonce, last: operation.kind === "cancel_nonces" ? operation.last_nonce : nonce };
-}
-
-/** Returns the format 1 encoding in hexadecimal and without cosignatures, which is equal exactly for equal operations. */
-export function encodeOperation(operation: Operation): string {
-  return encodeValue(
-    format1OperationCodec,
-    mapCosignatures(operation, () => []),
-  ).toString("hex");
-}
-
-export function getLastNonce(transaction: UnsignedTransaction): string {
-  return getRecordedNonces(transaction).last;
 }

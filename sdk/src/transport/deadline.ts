@@ -1,25 +1,36 @@
+import { LedgerError } from "../errors.js";
+
 /** When a row of a batch last got its outcome, on the clock of `performance.now`. */
 export interface BatchProgress {
   lastOutcomeTimeMs: number;
 }
 
-/** Expires `timeoutMs` after its construction or after the last outcome of `progress`, whichever is later. */
+/** Expires `timeoutMs` after its construction or after the last outcome of `progress`, whichever is later, or at `signal`. */
 export class Deadline {
-  readonly #startTimeMs = performance.now();
+  /** On the clock of `performance.now`. */
+  readonly startTimeMs = performance.now();
   #isExpired = false;
+  /** The last failure of a request that was sent for this call. */
+  lastError: Error | undefined;
+  /** A failure that the call is checking, and that it reports instead of a timeout. */
+  pendingError: Error | undefined;
 
   constructor(
     readonly timeoutMs: number,
     private readonly progress?: BatchProgress,
+    private readonly signal?: AbortSignal,
   ) {}
 
   /** Once true, it stays true despite later progress. */
   isExpired(): boolean {
-    return (this.#isExpired ||= this.#getRemainingMs() <= 0);
+    return (this.#isExpired ||= this.#getRemainingMs() <= 0 || this.signal?.aborted === true);
   }
 
   /** Rejects at the deadline, without cancelling `promise`. */
-  async limitPromise<Value>(promise: Promise<Value>, createError: () => Error): Promise<Value> {
+  async limitPromise<Value>(
+    promise: Promise<Value>,
+    createError: () => Error = () => this.createTimeoutError(),
+  ): Promise<Value> {
     let timer: NodeJS.Timeout | undefined;
     const timeout = new Promise<never>((_, reject) => {
       const checkExpiry = () => {
@@ -35,7 +46,15 @@ export class Deadline {
     }
   }
 
+  createTimeoutError(): Error {
+    if (this.pendingError !== undefined) return this.pendingError;
+    const detail = this.lastError === undefined ? "" : `; the last failure was: ${this.lastError.message}`;
+    return new LedgerError("timeout", `no verified answer within ${this.timeoutMs} ms${detail}`, {
+      cause: this.lastError,
+    });
+  }
+
   #getRemainingMs(): number {
-    return Math.max(this.#startTimeMs, this.progress?.lastOutcomeTimeMs ?? 0) + this.timeoutMs - performance.now();
+    return Math.max(this.startTimeMs, this.progress?.lastOutcomeTimeMs ?? 0) + this.timeoutMs - performance.now();
   }
 }

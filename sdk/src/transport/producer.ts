@@ -10,6 +10,8 @@ export interface ConnectionOptions {
   token?: string;
   /** PEM certificates to trust instead of Node's, such as the content of a cluster's `ca.pem`. */
   ca?: string | Buffer;
+  /** How long one producer has for one request, at most 30,000. The default is 4,000. */
+  attemptTimeoutMs: number;
 }
 
 export interface ApiRequest<Response> {
@@ -18,7 +20,6 @@ export interface ApiRequest<Response> {
   /** With a body, the method is POST. */
   body?: unknown;
   response: Parser<Response>;
-  timeoutMs: number;
 }
 
 /** One producer's claim that a request failed. It never shows non-payment. */
@@ -60,10 +61,11 @@ const problemParser = defineResponse({
 export class Producer {
   readonly url: string;
   readonly #protocol: typeof http | typeof https;
+  readonly #timeoutMs: number;
   readonly #agent: http.Agent;
   readonly #headers: http.OutgoingHttpHeaders;
 
-  constructor(urlText: string, { token, ca }: ConnectionOptions) {
+  constructor(urlText: string, { token, ca, attemptTimeoutMs }: ConnectionOptions) {
     const url = URL.canParse(urlText) ? new URL(urlText) : undefined;
     if (url === undefined || !/^https?:$/.test(url.protocol)) {
       throw createArgumentError("option_invalid", "url", urlText, "an http:// or https:// URL");
@@ -75,6 +77,7 @@ export class Producer {
     if (token !== undefined && !/^[!-~]+$/.test(token.trim())) {
       throw new LedgerError("option_invalid", "token is not one word of printable ASCII characters");
     }
+    this.#timeoutMs = attemptTimeoutMs;
     this.url = url.origin + url.pathname.replace(/\/$/, "");
     this.#protocol = url.protocol === "https:" ? https : http;
     this.#agent = new this.#protocol.Agent({ keepAlive: true, timeout: idleTimeoutMs, ca });
@@ -87,7 +90,7 @@ export class Producer {
     });
     const path = `response ${statusCode} of ${this.url}`;
     const json = parseJsonText(content, path);
-    if (statusCode === 200) return request.response.parse(json, path);
+    if (statusCode === 200 || statusCode === 202) return request.response.parse(json, path);
     const problem = problemParser.parse(json, path);
     const message = `${this.url}: ${problem.detail.slice(0, 500)}`;
     throw new RefusalError(problem.code, message, problem.retryable, problem.retry_after_ms);
@@ -97,7 +100,8 @@ export class Producer {
     this.#agent.destroy();
   }
 
-  async #exchangeMessages({ path, query = {}, body, timeoutMs }: ApiRequest<unknown>) {
+  async #exchangeMessages({ path, query = {}, body }: ApiRequest<unknown>) {
+    const timeoutMs = this.#timeoutMs;
     const url = new URL(this.url + path);
     for (const [name, value] of Object.entries(query)) if (value !== undefined) url.searchParams.set(name, `${value}`);
     const method = body === undefined ? "GET" : "POST";

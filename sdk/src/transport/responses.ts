@@ -18,19 +18,12 @@ import {
   uint64,
   type ValueOf,
 } from "../format/codec.js";
-import { accountProofCodec } from "../format/account.js";
+import { accountProofCodec, idProofCodec } from "../format/account.js";
 import { paymentAttemptCodec } from "../format/payment-id.js";
 import { format1OperationCodec, format2OperationCodec } from "../format/operation.js";
 import { outcomeCodec, outcomeProofCodec } from "../format/receipt.js";
 import { format2Field, transactionCodec } from "../format/transaction.js";
 import { safeInteger } from "./producer.js";
-
-const signedDecimal: Parser<string> = {
-  parse(json, path) {
-    if (typeof json !== "string" || !/^-?\d{1,20}$/.test(json)) throw createJsonError(path, "a decimal string");
-    return json;
-  },
-};
 
 /** Blocks of version 0.1.0 can have any 64-bit time. One above 2^53 is rounded; a receipt's header has it exactly. */
 const timestamp: Parser<number> = {
@@ -42,50 +35,44 @@ const timestamp: Parser<number> = {
 
 export const handoverPage = defineResponse({ handovers: defineListParser(handoverCodec) });
 
-export const blockReport = defineResponse({ header_hash: bytes32 });
-
-export const headerReport = defineResponse({
-  epoch: safeInteger,
-  height: safeInteger,
-  timestamp_ms: safeInteger,
-  transaction_count: uint32,
-  outcome_count: uint32,
-  parent_hash: bytes32,
-  ordering_id: bytes32,
-  state_root: bytes32,
-  outcome_root: bytes32,
-  next_membership_hash: bytes32,
-});
-
-const nonceRanges = defineListParser(defineResponse({ first: uint64, last: uint64 }));
-
 export const accountReport = defineResponse({
-  pending: defineResponse({
-    height: safeInteger,
-    balance: uint64,
-    next_nonce: uint64,
-    used_nonces: nonceRanges,
-    omitted_nonces: defineOptionalParser(nonceRanges),
-  }),
+  pending: defineResponse({ balance: uint64 }),
   account_proof: accountProofCodec,
 });
-export type AccountReport = ValueOf<typeof accountReport>;
+
+const receiptFields = {
+  proof_index: defineOptionalParser(uint32),
+  record_index: defineOptionalParser(uint32),
+  transaction: defineOptionalParser(transactionCodec),
+};
+const receiptReference = defineResponse(receiptFields);
+export type ReceiptReference = ValueOf<typeof receiptReference>;
 
 export const batchResponse = defineResponse({
   results: defineListParser(
     defineResponse({
       status: defineEnumeration(["unknown", "pending", "final", "expired", "conflict", "refused"]),
       resubmit: boolean,
-      proof_index: defineOptionalParser(uint32),
-      record_index: defineOptionalParser(uint32),
-      transaction: defineOptionalParser(transactionCodec),
+      ...receiptFields,
+      /** The transaction that an import names for the row's id. */
+      original: defineOptionalParser(receiptReference),
+      id_proof_index: defineOptionalParser(uint32),
       code: defineOptionalParser(text),
       retry_after_ms: defineOptionalParser(safeInteger),
     }),
   ),
   proofs: defineListParser(outcomeProofCodec),
+  id_proofs: defineOptionalParser(defineListParser(idProofCodec)),
 });
 export type BatchResponse = ValueOf<typeof batchResponse>;
+export type BatchRow = BatchResponse["results"][number];
+
+const posting = defineResponse({
+  debited_account: defineOptionalParser(uint32),
+  credited_account: defineOptionalParser(uint32),
+  amount: uint64,
+  currency: currencyCode,
+});
 
 const entryFields = {
   height: safeInteger,
@@ -102,6 +89,8 @@ const entryFields = {
   payment: defineOptionalParser(paymentAttemptCodec),
   outcome: outcomeCodec,
   opened_account: defineOptionalParser(uint32),
+  /** What an applied outcome has moved. Format 1 signs no currency, so its currencies are the producer's claims. */
+  postings: defineOptionalParser(defineListParser(posting)),
 };
 const format1Entry = defineResponse({ ...entryFields, operation: format1OperationCodec });
 const format2Entry = defineResponse({ ...entryFields, operation: format2OperationCodec });
@@ -114,17 +103,11 @@ const outcomeEntry: Parser<OutcomeEntry> = {
 export const outcomePage = defineResponse({
   outcomes: defineListParser(outcomeEntry),
   next_cursor: text,
-  /** Absent before version 0.2.1. */
-  blocks: defineOptionalParser(
-    defineListParser(defineResponse({ height: safeInteger, hash_prefix: defineFixedBytes(8) })),
-  ),
-  finalized_height: safeInteger,
+  blocks: defineListParser(defineResponse({ height: safeInteger, hash_prefix: defineFixedBytes(8) })),
   receipts: defineOptionalParser(batchResponse),
 });
 
-export const statementPage = defineResponse({
-  account_id: uint32,
-  currency: currencyCode,
+export const statementSummary = defineResponse({
   from_height: safeInteger,
   to_height: safeInteger,
   closed: boolean,
@@ -132,7 +115,5 @@ export const statementPage = defineResponse({
   covering_range: defineOptionalParser(defineResponse({ from_height: safeInteger, to_height: safeInteger })),
   opening_balance: uint64,
   closing_balance: uint64,
-  entries: defineListParser(defineResponse({ entry: outcomeEntry, change: signedDecimal, balance: uint64 })),
-  next_cursor: defineOptionalParser(text),
 });
-export type StatementPage = ValueOf<typeof statementPage>;
+export type StatementSummary = ValueOf<typeof statementSummary>;

@@ -1,3 +1,5 @@
+import { isDeepStrictEqual } from "node:util";
+
 import { VerificationError } from "../errors.js";
 import {
   type Certificate,
@@ -12,7 +14,6 @@ import {
 import { applyMembershipDelta, hashMembership, type Membership } from "../format/membership.js";
 import { createArgumentError } from "../format/text.js";
 import { verifyCertificate, verifyFinalityLinkage } from "./finality.js";
-import type { ChainTime } from "./recovery.js";
 
 /** Returns some consecutive hand-overs from `firstEpoch` on, or none if it has no more. They are not trusted. */
 export type HandoverSource = (firstEpoch: number) => Promise<Handover[]>;
@@ -57,13 +58,32 @@ export class ChainVerifier {
     if (this.#checkpoint !== undefined && epochNumber < this.#checkpoint.epoch) {
       throw new VerificationError("before_checkpoint", `the certificate's epoch ${vote.epoch} precedes the checkpoint`);
     }
-    if (epochNumber >= this.#epochs.length) await this.followHandovers(epochNumber, handoverSource);
-    const lastHeight = this.#epochs[epochNumber + 1]?.baseHeader.height;
-    if (lastHeight !== undefined && BigInt(vote.justify_tip.height) > BigInt(lastHeight)) {
-      throw new VerificationError("proof_invalid", `epoch ${vote.epoch} ended at height ${lastHeight}`);
+    if (epochNumber >= this.#epochs.length) await this.#followHandovers(epochNumber, handoverSource);
+    try {
+      await this.#verifyCertificateOnce(this.#epochs[epochNumber] as Epoch, proof.certificate);
+    } catch (error) {
+      // The source may be honest, and the known hand-overs those of a lost chain.
+      await this.#compareHandovers(epochNumber, handoverSource);
+      throw error;
     }
-    await this.#verifyCertificateOnce(this.#epochs[epochNumber] as Epoch, proof.certificate);
+    this.checkEpochEnd(proof);
     return header;
+  }
+
+  /**
+   * Throws if the verified `proof` contradicts the known hand-over of its epoch. Either a restore has lost the hand-over,
+   * or retired validators have signed the proof, and no verifier can tell which.
+   */
+  checkEpochEnd({ certificate: { vote } }: FinalityProof): void {
+    const handover = this.#epochs[Number(vote.epoch) + 1]?.handover;
+    if (handover === undefined) return;
+    const { justify_tip: lastBlock, rank } = handover.finality.certificate.vote;
+    const isEarlier =
+      BigInt(vote.justify_tip.height) < BigInt(lastBlock.height) && BigInt(vote.rank.view) <= BigInt(rank.view);
+    if (isEarlier || vote.justify_tip.header_hash === lastBlock.header_hash) return;
+    throw createConflictError(
+      `epoch ${vote.epoch} ended at height ${lastBlock.height}, but its validators have certified a conflicting block ${vote.justify_tip.height}`,
+    );
   }
 
   /** Returns the hand-overs that lead to the epoch of a verified `proof`. */
@@ -71,20 +91,26 @@ export class ChainVerifier {
     return this.#epochs.slice(0, Number(proof.certificate.vote.epoch) + 1).flatMap(({ handover }) => handover ?? []);
   }
 
-  /** Each epoch has its own views, so `highestView` includes the last view of each epoch before the verified `proof`. */
-  getTime(proof: FinalityProof): ChainTime {
-    const views = [proof, ...this.listHandovers(proof).map(({ finality }) => finality)].map(({ certificate }) =>
-      BigInt(certificate.vote.rank.view),
-    );
-    const highestView = views.reduce((left, right) => (left > right ? left : right));
-    return { timestampMs: BigInt((proof.headers[0] as Header).timestamp_ms), highestView };
+  /** Each epoch has its own views, so the result includes the last view of each epoch before the verified `proof`. */
+  getHighestView(proof: FinalityProof): bigint {
+    return [proof, ...this.listHandovers(proof).map(({ finality }) => finality)]
+      .map(({ certificate }) => BigInt(certificate.vote.rank.view))
+      .reduce((left, right) => (left > right ? left : right));
+  }
+
+  /** Verifies all `handovers`, from epoch 0 on, because one that a proof does not need may show that its epoch had ended. */
+  async addHandovers(handovers: Handover[]): Promise<HandoverSource> {
+    const source = (firstEpoch: number) => Promise.resolve(handovers.slice(firstEpoch));
+    await this.#compareHandovers(Math.min(handovers.length, this.#epochs.length - 1), source);
+    await this.#followHandovers(handovers.length, source);
+    return source;
   }
 
   /**
    * Verifies hand-overs up to `epochNumber`. It works on a copy of the epochs: former validators can sign a fork, which
    * shows only when it misses the checkpoint.
    */
-  async followHandovers(epochNumber: number, handoverSource: HandoverSource): Promise<void> {
+  async #followHandovers(epochNumber: number, handoverSource: HandoverSource): Promise<void> {
     const epochs = [...this.#epochs];
     while (epochs.length <= epochNumber) {
       const handovers = await handoverSource(epochs.length - 1);
@@ -96,6 +122,19 @@ export class ChainVerifier {
         const isAnchored = epochs.length > (this.#checkpoint?.epoch ?? 0);
         if (isAnchored && epochs.length > this.#epochs.length) this.#epochs = [...epochs];
       }
+    }
+  }
+
+  /** Throws if the source has a valid hand-over that differs from the known one of an epoch below `epochNumber`. */
+  async #compareHandovers(epochNumber: number, handoverSource: HandoverSource): Promise<void> {
+    let page: Handover[] = [];
+    for (const [index, epoch] of this.#epochs.slice(0, epochNumber).entries()) {
+      if (page.length === 0) page = [...(await handoverSource(index))];
+      const handover = page.shift();
+      if (handover === undefined) return;
+      if (isDeepStrictEqual(handover.finality.headers, [this.#epochs[index + 1]?.baseHeader])) continue;
+      await this.#verifyHandover(epoch, handover);
+      throw createConflictError(`epoch ${index} has two hand-overs`);
     }
   }
 
@@ -138,6 +177,11 @@ export class ChainVerifier {
     }
     return check;
   }
+}
+
+function createConflictError(conflict: string): VerificationError {
+  const advice = "If a restore has lost a hand-over, create a client without the URLs that serve it";
+  return new VerificationError("chain_mismatch", `${conflict}. ${advice}`);
 }
 
 function parseCheckpoint(checkpoint: string): { epoch: number; headerHash: string } {

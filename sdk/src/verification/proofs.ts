@@ -19,8 +19,10 @@ import { verifyNonceTree } from "./nonce-tree.js";
 /** A final outcome whose receipt was verified. Only `applied` means that the operation took effect. */
 export interface FinalOutcome {
   status: "final";
-  /** `cancelled` if `cancel_nonces` used the nonce, where the receipt's `applied` would read as a payment. */
-  outcome: Outcome | "cancelled";
+  /** Also `cancelled` if `cancel_nonces` or an import gave it up, where the receipt's `applied` would read as a payment. */
+  outcome: Outcome;
+  /** The attempt of the idempotency key, from 0. Absent for a nonce. */
+  attempt?: number;
   height: number;
   /** The position among the block's outcomes. */
   index: number;
@@ -93,6 +95,7 @@ export class VerifiedRecords {
     return {
       status: "final",
       outcome: transaction.operation.kind === "cancel_nonces" ? "cancelled" : record.outcome,
+      ...(transaction.payment && { attempt: transaction.payment.attempt }),
       height: Number(this.header.height),
       index,
       transaction,
@@ -100,6 +103,17 @@ export class VerifiedRecords {
       receipt: { format_version: 1, transaction, proof, ...this.handovers },
     };
   }
+}
+
+export async function verifyReceipt(
+  chain: ChainVerifier,
+  { transaction, proof, handovers = [] }: Omit<Receipt, "format_version">,
+): Promise<FinalOutcome> {
+  if (proof.records.length !== 1) {
+    throw new VerificationError("proof_invalid", `the receipt has ${proof.records.length} records, not 1`);
+  }
+  const records = await VerifiedRecords.verifyProof(chain, proof, await chain.addHandovers(handovers));
+  return records.extractOutcome(0, transaction);
 }
 
 export async function verifyAccountProof(

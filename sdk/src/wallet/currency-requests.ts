@@ -1,29 +1,36 @@
 // The requests for atomic transfers, supply and freezing, and their validation.
 
 import { LedgerError } from "../errors.js";
-import { copyRequest, type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
+import { copyRequest, type FieldTypes, parsedSeparately } from "../format/fields.js";
+import { derivePaymentId } from "../format/payment-id.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
+import type { WalletCurrency } from "../session/account-cache.js";
 import type { Signer } from "../signer.js";
-import type { CurrencyCache } from "./currency-cache.js";
-import type { Intent } from "./intent.js";
+import type { CosigningParty, Intent } from "./intent.js";
 import {
   type Amount,
+  amountFields,
+  copyIdempotentRequest,
   createReferencedIntent,
+  encodePublicKey,
   getMinorUnits,
+  type KeyRequest,
   type ReferencedRequest,
-  validateIdempotencyKey,
+  referencedFields,
+  validateAttempt,
 } from "./requests.js";
 
-/** Signs for a debited account other than the wallet's. Its message is that of `getCosigningMessage`. */
+/** Signs for an account other than the wallet's. Its message is that of `getCosigningMessage`. */
 export interface Cosigner {
   account: AccountName;
   signer: Signer;
+  /** The cosigner's own key for the operation. It applies at most once, whichever wallet sends it. */
+  idempotencyKey: string;
+  /** The open attempt of that key. The default is 0; it is higher only if the cosigner has itself sent a failed one. */
+  attempt?: number;
 }
 
-/**
- * `currency` is checked against the accounts concerned. If the token can read none, `amount` requires it. Then that of an
- * issuance or redemption must be the only one that the wallet issues, and that of a leg the ledger's only one.
- */
+/** `currency` is checked against the accounts concerned. If the token can read none of them, it is required. */
 type CurrencyAmount = Amount & { currency?: string };
 
 export type Leg = CurrencyAmount & { sender: AccountName; recipient: AccountName };
@@ -31,6 +38,7 @@ export type Leg = CurrencyAmount & { sender: AccountName; recipient: AccountName
 export interface AtomicTransferRequest extends ReferencedRequest {
   /** 1 to 16. They apply in order. */
   legs: readonly Leg[];
+  /** Each debited account other than the wallet's, and any other whose key must be unused. */
   cosigners?: readonly Cosigner[];
 }
 
@@ -41,35 +49,35 @@ export interface FreezeRequest extends ReferencedRequest {
   account: AccountName;
 }
 
-export type CurrencyFinder = Pick<CurrencyCache, "findCurrency" | "listIssuableCodes" | "listLegCodes">;
+export interface RequestContext {
+  chainId: string;
+  sender: number;
+  /** Returns the currency of the first readable account, or else that of `code` if the ledger has it. */
+  findCurrency(request: KeyRequest, accountIds: number[], code?: string): Promise<WalletCurrency | undefined>;
+}
 
 const legCountMax = 16;
-const referenceFields: FieldTypes<ReferencedRequest> = {
-  idempotencyKey: parsedSeparately,
-  reference: parsedSeparately,
-  allowDuplicate: ["boolean"],
-};
-const amountFields: FieldTypes<CurrencyAmount> = {
-  amount: parsedSeparately,
-  minorUnits: parsedSeparately,
-  currency: ["string"],
-};
+const cosignerCountMax = 16;
 const legFields: FieldTypes<Leg> = { ...amountFields, sender: parsedSeparately, recipient: parsedSeparately };
 const transferFields: FieldTypes<AtomicTransferRequest> = {
-  ...referenceFields,
+  ...referencedFields,
   legs: parsedSeparately,
   cosigners: parsedSeparately,
 };
-const freezeFields: FieldTypes<FreezeRequest> = { ...referenceFields, account: parsedSeparately };
+const freezeFields: FieldTypes<FreezeRequest> = { ...referencedFields, account: parsedSeparately };
 const supplyFields: FieldTypes<SupplyRequest> = { ...freezeFields, ...amountFields, cosigners: parsedSeparately };
+const cosignerFields: FieldTypes<Cosigner> = {
+  account: parsedSeparately,
+  signer: ["object"],
+  idempotencyKey: parsedSeparately,
+  attempt: ["number"],
+};
 
 export async function createAtomicTransfer(
   callerRequest: AtomicTransferRequest,
-  sender: number,
-  currencyFinder: CurrencyFinder,
+  context: RequestContext,
 ): Promise<Intent> {
-  const request = copyRequest("request", callerRequest, transferFields);
-  validateIdempotencyKey(request.idempotencyKey);
+  const request = copyIdempotentRequest(callerRequest, transferFields);
   if (!Array.isArray(request.legs) || request.legs.length === 0 || request.legs.length > legCountMax) {
     throw new LedgerError("request_invalid", `legs is not an array of 1 to ${legCountMax} legs`);
   }
@@ -77,16 +85,16 @@ export async function createAtomicTransfer(
     const leg = copyRequest(`legs[${index}]`, callerLeg, legFields);
     return { leg, parties: { sender: parseAccountName(leg.sender), recipient: parseAccountName(leg.recipient) } };
   });
-  const debitedIds = requestedLegs.map(({ parties }) => parties.sender);
-  const cosigners = selectCosigners(request.cosigners, debitedIds, sender);
+  const cosigners = parseCosigners(
+    request,
+    requestedLegs.map(({ parties }) => parties.sender),
+    context,
+  );
   const legs = await Promise.all(
     requestedLegs.map(async ({ leg, parties }) => ({
       ...parties,
-      amount: await convertAmount(leg, Object.values(parties), currencyFinder),
+      ...(await convertAmount(request, leg, Object.values(parties), context)),
     })),
-  );
-  await Promise.all(
-    requestedLegs.map(({ leg, parties }) => checkLegCurrency(leg, Object.values(parties), sender, currencyFinder)),
   );
   return {
     ...createReferencedIntent(request, (reference) => ({ kind: "atomic_transfer", legs, reference, cosignatures: [] })),
@@ -97,40 +105,22 @@ export async function createAtomicTransfer(
 export async function createSupplyChange(
   kind: "issue" | "redeem",
   callerRequest: SupplyRequest,
-  sender: number,
-  currencyFinder: CurrencyFinder,
+  context: RequestContext,
 ): Promise<Intent> {
-  const request = copyRequest("request", callerRequest, supplyFields);
-  validateIdempotencyKey(request.idempotencyKey);
+  const request = copyIdempotentRequest(callerRequest, supplyFields);
   const accountId = parseAccountName(request.account);
-  const cosigners = kind === "redeem" ? selectCosigners(request.cosigners, [accountId], sender) : undefined;
-  const amount = await convertAmount(request, [accountId], currencyFinder);
-  // The transaction names no currency, so it applies in any that the sender issues.
-  const codes = request.currency === undefined ? undefined : await currencyFinder.listIssuableCodes(sender, accountId);
-  if (codes !== undefined && (codes.length === 0 || codes.some((code) => code !== request.currency))) {
-    throw new LedgerError(
-      "currency_invalid",
-      `currency is ${request.currency}, but account ${sender} issues ${codes.join(" and ") || "no currency"}, and ` +
-        `the token cannot read the currency of account ${accountId}. Use a token that covers it, or minorUnits ` +
-        `without currency`,
-    );
-  }
-  if (kind === "issue")
-    return createReferencedIntent(request, (reference) => ({ kind, recipient: accountId, amount, reference }));
-  return {
-    ...createReferencedIntent(request, (reference) => ({
-      kind,
-      account_id: accountId,
-      amount,
-      reference,
-      cosignatures: [],
-    })),
-    cosigners,
-  };
+  const cosigners = parseCosigners(request, kind === "redeem" ? [accountId] : [], context);
+  const amount = await convertAmount(request, request, [accountId], context);
+  const intent = createReferencedIntent(request, (reference) =>
+    kind === "issue"
+      ? { kind, recipient: accountId, ...amount, reference }
+      : { kind, account_id: accountId, ...amount, reference, cosignatures: [] },
+  );
+  return { ...intent, cosigners };
 }
 
-export function createFreezing(request: FreezeRequest, isFrozen: boolean): Intent {
-  validateFields("request_invalid", "request", request, freezeFields);
+export function createFreezing(callerRequest: FreezeRequest, isFrozen: boolean): Intent {
+  const request = copyIdempotentRequest(callerRequest, freezeFields);
   const accountId = parseAccountName(request.account);
   return createReferencedIntent(request, (reference) => ({
     kind: "set_frozen",
@@ -140,60 +130,72 @@ export function createFreezing(request: FreezeRequest, isFrozen: boolean): Inten
   }));
 }
 
-/** The transaction names no currency, so a leg applies in whichever its accounts have. */
-async function checkLegCurrency(
-  { currency }: Leg,
-  accountIds: number[],
-  sender: number,
-  currencyFinder: CurrencyFinder,
-): Promise<void> {
-  const codes = currency === undefined ? undefined : await currencyFinder.listLegCodes(sender, accountIds);
-  if (codes === undefined || codes.every((code) => code === currency)) return;
-  throw new LedgerError(
-    "currency_invalid",
-    `currency is ${currency}, but the ledger has ${codes.length} currencies, and the token cannot read that of account ` +
-      `${accountIds.join(" or ")}. Use a token that covers one, or minorUnits without currency`,
-  );
-}
-
 async function convertAmount(
+  request: KeyRequest,
   value: CurrencyAmount,
   accountIds: number[],
-  currencyFinder: CurrencyFinder,
-): Promise<string> {
-  if (value.amount === undefined && value.currency === undefined) return String(getMinorUnits(value, 0));
-  const currency = await currencyFinder.findCurrency(accountIds, value.currency);
+  context: RequestContext,
+): Promise<{ amount: string; currency: string }> {
+  const accounts = `account ${accountIds.join(" or ")}`;
+  const currency = await context.findCurrency(request, accountIds, value.currency);
   if (currency === undefined && value.currency === undefined) {
-    const message = `the token cannot read the currency of account ${accountIds.join(" or ")}; use minorUnits instead of amount`;
-    throw new LedgerError("currency_invalid", message);
+    throw new LedgerError(
+      "currency_invalid",
+      `currency is required, because ${accounts} does not exist or the token cannot read it`,
+    );
   }
   if (currency === undefined || (value.currency ?? currency.code) !== currency.code) {
     throw createArgumentError(
       "currency_invalid",
       "currency",
       value.currency,
-      `${currency?.code ?? "the code"} for account ${accountIds.join(" or ")}`,
+      `${currency?.code ?? "the code"} for ${accounts}`,
     );
   }
-  return String(getMinorUnits(value, currency.decimalCount));
+  return { amount: String(getMinorUnits(value, currency.decimalCount)), currency: currency.code };
 }
 
-function selectCosigners(
-  cosigners: readonly Cosigner[] = [],
+/** The list may include the sender with the request's key, so that all parties can pass the same one. */
+function parseCosigners(
+  { idempotencyKey, cosigners = [] }: KeyRequest & { cosigners?: readonly Cosigner[] },
   debitedIds: number[],
-  sender: number,
-): [number, Signer][] {
+  { chainId, sender }: RequestContext,
+): CosigningParty[] {
   if (!Array.isArray(cosigners)) throw new LedgerError("request_invalid", "cosigners is not an array");
-  const signers = new Map(
-    cosigners.map(({ account, signer }: Partial<Cosigner>) => [parseAccountName(account ?? ""), signer]),
-  );
-  const accountIds = [...new Set(debitedIds)]
-    .filter((accountId) => accountId !== sender)
-    .sort((left, right) => left - right);
-  return accountIds.map((accountId) => {
-    const signer = signers.get(accountId);
-    if (typeof signer?.sign !== "function")
-      throw new LedgerError("request_invalid", `cosigners has no signer for the debited account ${accountId}`);
-    return [accountId, signer];
-  });
+  const parties = new Map<number, CosigningParty>();
+  for (const [index, cosigner] of Array.from<Cosigner>(cosigners).entries()) {
+    const party = parseCosigner(`cosigners[${index}]`, cosigner, chainId);
+    if (parties.has(party.accountId))
+      throw new LedgerError("request_invalid", `cosigners has account ${party.accountId} twice`);
+    parties.set(party.accountId, party);
+  }
+  const senderId = parties.get(sender)?.payment.id;
+  if (senderId !== undefined && senderId !== derivePaymentId(chainId, sender, idempotencyKey)) {
+    throw new LedgerError(
+      "request_invalid",
+      `cosigners has the wallet's account ${sender} with another idempotencyKey than the request`,
+    );
+  }
+  parties.delete(sender);
+  const missingId = debitedIds.find((accountId) => accountId !== sender && !parties.has(accountId));
+  if (missingId !== undefined)
+    throw new LedgerError("request_invalid", `cosigners has no signer for the debited account ${missingId}`);
+  if (parties.size > cosignerCountMax)
+    throw new LedgerError("request_invalid", `cosigners has over ${cosignerCountMax} other accounts`);
+  return [...parties.values()].sort((left, right) => left.accountId - right.accountId);
+}
+
+function parseCosigner(name: string, cosigner: Partial<Cosigner>, chainId: string): CosigningParty {
+  const { account, signer, idempotencyKey, attempt = 0 } = copyRequest(name, cosigner, cosignerFields);
+  if (typeof signer?.sign !== "function") throw new LedgerError("request_invalid", `${name}.signer is not a Signer`);
+  if (idempotencyKey === undefined) {
+    throw new LedgerError(
+      "request_invalid",
+      `${name}.idempotencyKey is missing. Without it, the operation could apply once from each party's wallet`,
+    );
+  }
+  encodePublicKey(`${name}.signer.publicKey`, signer.publicKey);
+  validateAttempt(`${name}.attempt`, attempt);
+  const accountId = parseAccountName(account ?? "");
+  return { accountId, signer, payment: { id: derivePaymentId(chainId, accountId, idempotencyKey), attempt } };
 }

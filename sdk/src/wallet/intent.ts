@@ -1,45 +1,62 @@
-// Decides whether a receipt is that of an idempotency key. An equal operation with an equal nonce is not enough: another
-// store or tool can send one, and then two callers would report one payment as their own.
+// Decides whether the transaction that used an idempotency key is the one that a call requests.
+
+import { isDeepStrictEqual } from "node:util";
 
 import { hashBytes } from "../format/hash.js";
-import type { Operation } from "../format/operation.js";
-import { encodeOperation, type Transaction } from "../format/transaction.js";
+import { listPostings, type Operation } from "../format/operation.js";
+import { type PaymentAttempt, validateIdempotencyKey } from "../format/payment-id.js";
+import type { Transaction } from "../format/transaction.js";
 import type { Signer } from "../signer.js";
 
-export interface Intent {
-  idempotencyKey: string;
+export interface CosigningParty {
+  accountId: number;
+  signer: Signer;
+  payment: PaymentAttempt;
+}
+
+export interface TransactionContent {
   operation: Operation;
-  /**
-   * For an operation that does not contain the hash of its key: a short hash, which the transaction carries as its
-   * expiry height modulo `keyTagModulus`.
-   */
-  keyTag?: number;
-  allowDuplicate?: boolean;
   /** By ascending account id. */
-  cosigners?: [number, Signer][];
+  cosigners?: CosigningParty[];
 }
 
-export const keyTagModulus = 2 ** 16;
-
-export function deriveKeyTag(idempotencyKey: string): number {
-  return parseInt(hashBytes("idempotency tag", Buffer.from(idempotencyKey)).slice(0, 4), 16);
+export interface Intent extends TransactionContent {
+  idempotencyKey: string;
+  retryFailed?: boolean;
+  replacesAttempt?: number;
+  /** Whether the caller gave no reference, so that the operation has that of `deriveReference`. */
+  hasDefaultReference?: boolean;
 }
 
-/** Returns what a store keeps as `operation`. */
-export function encodeTaggedOperation(operation: Operation, keyTag?: number): string {
-  return encodeOperation(operation) + (keyTag?.toString(16).padStart(4, "0") ?? "");
+const zeroReference = "00".repeat(16);
+
+/** Returns the default `reference` of a payment, in hexadecimal, as statements show it. */
+export function deriveReference(idempotencyKey: string): string {
+  validateIdempotencyKey(idempotencyKey);
+  return hashBytes("idempotency key", Buffer.from(idempotencyKey)).slice(0, 32);
 }
 
-/** A stored operation without a tag matches any tag. Version 0.1.0 stored and signed none. */
-export function matchesStoredOperation(stored: string, operation: Operation, keyTag?: number): boolean {
-  return stored === encodeOperation(operation) || stored === encodeTaggedOperation(operation, keyTag);
-}
-
-export function getKeyTag({ expiry_height }: Transaction): number {
-  return Number(BigInt(expiry_height) % BigInt(keyTagModulus));
-}
-
-/** UTF-8 encodes every unpaired surrogate as U+FFFD, so several such keys have one default reference. */
-export function hasAmbiguousHash(idempotencyKey: string): boolean {
-  return /[\p{Cs}\ufffd]/u.test(idempotencyKey);
+/** Ignores the cosignatures and the order of legs. `transaction` can be another wallet's, or an imported one of format 1. */
+export function matchesIntent(intent: Intent, accountId: number, { format, sender, operation }: Transaction): boolean {
+  if (operation.kind !== intent.operation.kind) return false;
+  if (
+    "reference" in operation &&
+    "reference" in intent.operation &&
+    operation.reference !== intent.operation.reference
+  ) {
+    // Other programs and other senders have other defaults.
+    const mayBeDefault = operation.reference === zeroReference || sender !== accountId || format === undefined;
+    if (!mayBeDefault || intent.hasDefaultReference !== true) return false;
+  }
+  const describePostings = (postingSender: number, source: Operation) =>
+    listPostings(postingSender, source)
+      .map(({ debitedAccount, creditedAccount, minorUnits, currency }) =>
+        [debitedAccount, creditedAccount, minorUnits, format && currency].join(),
+      )
+      .sort();
+  const postings = describePostings(sender, operation);
+  if (postings.length > 0) return isDeepStrictEqual(postings, describePostings(accountId, intent.operation));
+  return (
+    sender === accountId && isDeepStrictEqual({ ...operation, reference: "" }, { ...intent.operation, reference: "" })
+  );
 }

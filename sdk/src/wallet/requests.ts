@@ -3,24 +3,32 @@
 import { ed25519 } from "@noble/curves/ed25519";
 
 import { LedgerError } from "../errors.js";
-import { copyRequest, type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
-import { hashBytes } from "../format/hash.js";
+import { copyRequest, type FieldTypes, parsedSeparately } from "../format/fields.js";
 import type { Operation } from "../format/operation.js";
+import { attemptMax, validateIdempotencyKey } from "../format/payment-id.js";
 import { encodeReference } from "../format/reference.js";
 import { type AccountName, amountMax, createArgumentError, parseAccountName, parseAmount } from "../format/text.js";
-import { deriveKeyTag, hasAmbiguousHash, type Intent } from "./intent.js";
+import type { WalletCurrency } from "../session/account-cache.js";
+import { deriveReference, type Intent } from "./intent.js";
 
-export interface IdempotentRequest {
-  /** Names the operation for ever, within its wallet. 1 to 255 characters. */
+export interface KeyRequest {
+  /** Names one operation for ever, within its wallet. 1 to 255 characters. It is not secret. */
   idempotencyKey: string;
 }
 
-export interface RepeatableRequest extends IdempotentRequest {
-  /** Executes the request although the wallet has made an equal one without this store. See `possible_duplicate`. */
-  allowDuplicate?: boolean;
+export interface AbortRequest extends KeyRequest {
+  /** The default is 0. */
+  attempt?: number;
 }
 
-export interface ReferencedRequest extends RepeatableRequest {
+export interface IdempotentRequest extends KeyRequest {
+  /** Makes one more attempt if an earlier call's attempt with these fields has failed, as with `insufficient_funds`. */
+  retryFailed?: boolean;
+  /** Sends these fields as the successor of that attempt, which must have failed or been aborted. */
+  replacesAttempt?: number;
+}
+
+export interface ReferencedRequest extends IdempotentRequest {
   /** Shown on the statements; see `encodeReference`. The default is a hash of `idempotencyKey`. */
   reference?: string | Uint8Array;
 }
@@ -40,70 +48,72 @@ export type PaymentRequest = ReferencedRequest &
     currency?: string;
   };
 
-export interface OpenAccountRequest extends RepeatableRequest {
+export interface OpenAccountRequest extends IdempotentRequest {
   ownerKey: Uint8Array;
   /** An ISO 4217 code. */
   currency: string;
 }
 
-export interface RotateKeyRequest extends RepeatableRequest {
+export interface RotateKeyRequest extends IdempotentRequest {
   newKey: Uint8Array;
 }
 
-export interface WalletCurrency {
-  code: string;
-  decimalCount: number;
-}
-
-const paymentFields: FieldTypes<PaymentRequest> = {
-  idempotencyKey: parsedSeparately,
-  recipient: parsedSeparately,
-  amount: parsedSeparately,
-  minorUnits: parsedSeparately,
-  currency: parsedSeparately,
-  reference: parsedSeparately,
-  allowDuplicate: ["boolean"],
+const keyFields: FieldTypes<KeyRequest> = { idempotencyKey: parsedSeparately };
+const abortFields: FieldTypes<AbortRequest> = { ...keyFields, attempt: ["number"] };
+const idempotentFields: FieldTypes<IdempotentRequest> = {
+  ...keyFields,
+  retryFailed: ["boolean"],
+  replacesAttempt: ["number"],
 };
+export const referencedFields: FieldTypes<ReferencedRequest> = { ...idempotentFields, reference: parsedSeparately };
+export const amountFields = { amount: parsedSeparately, minorUnits: parsedSeparately, currency: parsedSeparately };
+const paymentFields: FieldTypes<PaymentRequest> = { ...referencedFields, ...amountFields, recipient: parsedSeparately };
 const openingFields: FieldTypes<OpenAccountRequest> = {
-  idempotencyKey: parsedSeparately,
+  ...idempotentFields,
   ownerKey: parsedSeparately,
   currency: parsedSeparately,
-  allowDuplicate: ["boolean"],
 };
-const rotationFields: FieldTypes<RotateKeyRequest> = {
-  idempotencyKey: parsedSeparately,
-  newKey: parsedSeparately,
-  allowDuplicate: ["boolean"],
-};
+const rotationFields: FieldTypes<RotateKeyRequest> = { ...idempotentFields, newKey: parsedSeparately };
 
-export function validateIdempotencyKey(key: string): void {
-  if (typeof key !== "string" || !/^.{1,255}$/s.test(key)) {
-    throw createArgumentError("idempotency_key_invalid", "idempotencyKey", key, "a string of 1 to 255 characters");
-  }
+export function validateAttempt(name: string, attempt: number, valueMax = attemptMax): void {
+  if (Number.isInteger(attempt) && attempt >= 0 && attempt <= valueMax) return;
+  throw createArgumentError("request_invalid", name, attempt, `an integer from 0 to ${valueMax}`);
 }
 
-/** Returns the default `reference` of a payment, in hexadecimal, as statements show it. */
-export function deriveReference(idempotencyKey: string): string {
-  validateIdempotencyKey(idempotencyKey);
-  return hashBytes("idempotency key", Buffer.from(idempotencyKey)).slice(0, 32);
-}
-
-/** Also checks the field names and the key, which needs no producer. */
-export function copyPaymentRequest(request: PaymentRequest): PaymentRequest {
-  const copy = copyRequest("request", request, paymentFields);
+/** Also checks the field names, the key and the attempt, which needs no producer. */
+export function copyIdempotentRequest<Request extends IdempotentRequest>(
+  request: Request,
+  fieldTypes: FieldTypes<Request>,
+): Request {
+  const copy = copyRequest("request", request, fieldTypes);
   validateIdempotencyKey(copy.idempotencyKey);
+  validateAttempt("replacesAttempt", copy.replacesAttempt ?? 0, attemptMax - 1);
   return copy;
 }
 
+export function copyPaymentRequest(request: PaymentRequest): PaymentRequest {
+  return copyIdempotentRequest(request, paymentFields);
+}
+
+export function copyKeyRequest(request: KeyRequest): KeyRequest {
+  return copyIdempotentRequest(request, keyFields);
+}
+
+export function copyAbortRequest(request: AbortRequest): AbortRequest {
+  const copy = copyIdempotentRequest(request, abortFields);
+  validateAttempt("attempt", copy.attempt ?? 0);
+  return copy;
+}
+
+/** `request` is a result of `copyPaymentRequest`. */
 export function createTransfer(request: PaymentRequest, { code, decimalCount }: WalletCurrency): Intent {
-  validateFields("request_invalid", "request", request, paymentFields);
   const { currency = code } = request;
   if (currency !== code) {
     throw createArgumentError("currency_invalid", "currency", currency, `${code}, the currency of the wallet`);
   }
   const recipient = parseAccountName(request.recipient);
   const amount = String(getMinorUnits(request, decimalCount));
-  return createReferencedIntent(request, (reference) => ({ kind: "transfer", recipient, amount, reference }));
+  return createReferencedIntent(request, (reference) => ({ kind: "transfer", recipient, amount, reference, currency }));
 }
 
 export function createReferencedIntent(
@@ -111,32 +121,30 @@ export function createReferencedIntent(
   createOperation: (reference: string) => Operation,
 ): Intent {
   const { idempotencyKey, reference } = request;
-  if (reference !== undefined) return createTaggedIntent(request, createOperation(encodeReference(reference)));
-  const operation = createOperation(deriveReference(idempotencyKey));
-  return hasAmbiguousHash(idempotencyKey) ? createTaggedIntent(request, operation) : { idempotencyKey, operation };
+  const hasDefaultReference = reference === undefined;
+  const operation = createOperation(hasDefaultReference ? deriveReference(idempotencyKey) : encodeReference(reference));
+  return { ...createIntent(request, operation), hasDefaultReference };
 }
 
-export function createOpening(request: OpenAccountRequest): Intent {
-  validateFields("request_invalid", "request", request, openingFields);
+export function createOpening(callerRequest: OpenAccountRequest): Intent {
+  const request = copyIdempotentRequest(callerRequest, openingFields);
   const { ownerKey, currency } = request;
   if (typeof currency !== "string" || !/^[A-Z]{3}$/.test(currency)) {
     throw createArgumentError("currency_invalid", "currency", currency, "three uppercase letters");
   }
-  return createTaggedIntent(request, {
-    kind: "open_account",
-    owner_key: encodeAccountKey("ownerKey", ownerKey),
-    currency,
-  });
+  return createIntent(request, { kind: "open_account", owner_key: encodeAccountKey("ownerKey", ownerKey), currency });
 }
 
-export function createRotation(request: RotateKeyRequest): Intent {
-  validateFields("request_invalid", "request", request, rotationFields);
-  return createTaggedIntent(request, { kind: "rotate_key", new_key: encodeAccountKey("newKey", request.newKey) });
+export function createRotation(callerRequest: RotateKeyRequest): Intent {
+  const request = copyIdempotentRequest(callerRequest, rotationFields);
+  return createIntent(request, { kind: "rotate_key", new_key: encodeAccountKey("newKey", request.newKey) });
 }
 
-function createTaggedIntent({ idempotencyKey, allowDuplicate }: RepeatableRequest, operation: Operation): Intent {
-  validateIdempotencyKey(idempotencyKey);
-  return { idempotencyKey, operation, keyTag: deriveKeyTag(idempotencyKey), allowDuplicate };
+function createIntent(
+  { idempotencyKey, retryFailed, replacesAttempt }: IdempotentRequest,
+  operation: Operation,
+): Intent {
+  return { idempotencyKey, retryFailed, replacesAttempt, operation };
 }
 
 export function getMinorUnits(

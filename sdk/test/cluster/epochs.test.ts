@@ -1,47 +1,31 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { genesisCodec, hashHeader } from "../../src/format/chain.js";
-import { encodeValue, parseFile } from "../../src/format/codec.js";
+import { hashHeader } from "../../src/format/chain.js";
+import { encodeValue } from "../../src/format/codec.js";
 import { hashForSigning } from "../../src/format/hash.js";
 import { membershipDeltaCodec } from "../../src/format/membership.js";
-import {
-  FileStore,
-  getSigningMessage,
-  readDevelopmentKey,
-  readKeyFile,
-  type UnsignedTransaction,
-  Verifier,
-} from "../../src/index.js";
-import { Cluster, waitUntil } from "../support/cluster.js";
+import { readKeyFile, type UnsignedTransaction, Verifier } from "../../src/index.js";
+import { Cluster } from "../support/cluster.js";
+import { startFaultyUrls } from "../support/mock-producer.js";
+import { getResultCode, readStream } from "../support/wallets.js";
 
-const formatHex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
-
-/** Submits, with nonce 0 of account 9, the change that removes the last validator. */
-async function removeValidator(cluster: Cluster, chainId: string) {
-  const { validators } = parseFile(genesisCodec, cluster.readFile("genesis.json"), "genesis").membership;
-  const deltaJson = { epoch: "0", validators: [{ index: validators.length - 1 }], producers: [], provers: [] };
-  const delta = membershipDeltaCodec.parse(deltaJson, "delta");
-  const signer = await readDevelopmentKey(cluster.walletSeedPath, 9);
-  const change = { delta, signatures: [{ key_index: 0, signature: "" }] };
-  const transaction: UnsignedTransaction = {
-    sender: 9,
-    nonce: "0",
-    expiry_height: "1000000",
-    operation: { kind: "change_membership", change },
-    public_key: formatHex(signer.publicKey),
-  };
+/** Ends epoch 0 with nonce 0 of account 9. */
+async function removeValidator(cluster: Cluster, index: number) {
+  const delta = membershipDeltaCodec.parse(
+    { epoch: "0", validators: [{ index }], producers: [], provers: [] },
+    "delta",
+  );
   const governanceKey = await readKeyFile(join(cluster.directory, "governance.key"));
-  const claim = hashForSigning("governance", chainId, encodeValue(membershipDeltaCodec, delta));
-  change.signatures = [{ key_index: 0, signature: formatHex(await governanceKey.sign(claim, transaction)) }];
-  const signature = formatHex(await signer.sign(getSigningMessage(chainId, transaction), transaction));
-  const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions`, {
-    method: "POST",
-    headers: { "content-type": "application/json" },
-    body: JSON.stringify({ ...transaction, signature }),
-  });
-  assert.ok(response.ok, await response.text());
+  const claim = hashForSigning("governance", cluster.createClient().chainId, encodeValue(membershipDeltaCodec, delta));
+  const signature = Buffer.from(await governanceKey.sign(claim, {} as UnsignedTransaction)).toString("hex");
+  const operation = {
+    kind: "change_membership" as const,
+    change: { delta, signatures: [{ key_index: 0, signature }] },
+  };
+  assert.deepEqual(await cluster.sendTransactions(9, [{ nonce: 0n, operation }]), ["final"]);
 }
 
 void describe("a membership change", () => {
@@ -53,8 +37,7 @@ void describe("a membership change", () => {
     const client = cluster.createClient();
     const wallet = await cluster.createWallet(1, client);
     const earlier = await wallet.pay({ idempotencyKey: "earlier", recipient: 2, amount: "1" });
-    await removeValidator(cluster, client.chainId);
-    await waitUntil(async () => (await client.getStatus({ sender: 9, nonce: 0n })).status === "final");
+    await removeValidator(cluster, 3);
     const { receipt } = await wallet.pay({ idempotencyKey: "later", recipient: 2, amount: "1" });
     assert.equal(receipt.proof.finality.certificate.vote.epoch, "1");
 
@@ -66,12 +49,55 @@ void describe("a membership change", () => {
       code: "before_checkpoint",
     });
 
-    // The first store's claim precedes the checkpoint.
-    const options = { store: new FileStore(join(cluster.rootDirectory, "new-store")), firstNonce: 2n };
-    const successor = await cluster.createWallet(1, cluster.createClient({ checkpoint }), options);
-    assert.equal(
-      (await successor.pay({ idempotencyKey: "new", recipient: 2, amount: "1" })).transaction.nonce,
-      "65536",
+    const successor = await cluster.createWallet(1, cluster.createClient({ checkpoint }));
+    assert.equal((await successor.pay({ idempotencyKey: "new", recipient: 2, amount: "1" })).outcome, "applied");
+    await assert.rejects(successor.pay({ idempotencyKey: "earlier", recipient: 2, amount: "1" }), {
+      name: "UnresolvedError",
+      code: "before_checkpoint",
+    });
+    assert.equal((await readStream(client, {})).length, 4);
+  });
+});
+
+void describe("a membership change that a restore has lost", () => {
+  const cluster = new Cluster();
+  before(() => cluster.start());
+  after(() => cluster.stop());
+
+  test("stops the clients that have seen it, and its replay misleads no new one", async (context) => {
+    const request = { idempotencyKey: "invoice", recipient: 2, amount: "1" };
+    await cluster.createBackups();
+    await removeValidator(cluster, 3);
+    const wallets = [await cluster.createWallet(1), await cluster.createWallet(1)];
+    for (const wallet of wallets) await wallet.pay(request);
+    const responses = new Map<string, unknown>();
+    for (const path of ["/v1/registry", "/v1/accounts/1", "/v1/handovers?first_epoch=0"])
+      responses.set(path, await cluster.fetchJson(path));
+    const payments = [{ account_id: 1, key: request.idempotencyKey }];
+    responses.set(
+      "/v1/payments/status?proof=true",
+      await cluster.fetchJson("/v1/payments/status?proof=true", { payments }),
     );
+    await cluster.restoreBackups();
+
+    // The restored chain is first in the earlier epoch, and then in another one of the same number.
+    for (const [index, wallet] of wallets.entries()) {
+      if (index === 1) await removeValidator(cluster, 2);
+      await (await cluster.createWallet(5)).pay({ ...request, idempotencyKey: `other-${index}` });
+      assert.equal(await getResultCode(wallet.pay({ ...request, idempotencyKey: "new" })), "chain_mismatch");
+      assert.equal(await getResultCode((await cluster.createWallet(1)).getStatus(request.idempotencyKey)), "unknown");
+      for (const urlCount of [2, 3]) {
+        const fault = {
+          urlCount,
+          respond: ({ path }: { path: string }) => responses.get(path),
+          beforeHonestRequest: () => sleep(200),
+        };
+        const client = cluster.createClient({ urls: await startFaultyUrls(context, cluster.listUrls()[0], fault) });
+        assert.match(
+          await getResultCode(client.getStatus({ sender: 1, idempotencyKey: request.idempotencyKey })),
+          /^(chain_mismatch|unknown)$/,
+        );
+      }
+    }
   });
 });

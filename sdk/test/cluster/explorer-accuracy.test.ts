@@ -7,6 +7,7 @@ import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { createSigner, formatAddress } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, submitForm, waitForResult } from "../support/browser.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
+import { getResultCode } from "../support/wallets.js";
 
 const temporaryErrorPattern = /Service Unavailable|did not respond|is not final/;
 
@@ -47,13 +48,14 @@ void describe("the explorer's answers", () => {
   let browser: Browser;
 
   before(async () => {
-    await cluster.start("--set", "producer.idle_block_interval_ms=500");
+    await cluster.start("--account-mode", "legacy", "--set", "producer.idle_block_interval_ms=500");
     browser = await launchBrowser();
   });
   after(() => Promise.all([cluster.stop(), browser.close()]));
 
   const openRoute = (context: TestContext, route: string, options?: BrowserContextOptions) =>
     openCheckedPage(browser, context, `${cluster.listUrls()[0]}/#/${route}`, options);
+  const createWallet = (account: number) => cluster.createWallet(account, undefined, { earlierKeys: "none" });
   const sendTransfer = (sender: number, ...options: string[]) =>
     cluster.runCommand("transfer", "--from", String(sender), "--to", "8", "--amount", "1", ...options);
 
@@ -74,12 +76,12 @@ void describe("the explorer's answers", () => {
       ownerKey: createSigner(Buffer.alloc(32, 1)).publicKey,
       currency: "KWD",
     };
-    const recipient = (await (await cluster.createWallet(0)).openAccount(opening)).openedAccount ?? assert.fail();
-    const legs = [{ sender: 77, recipient, minorUnits: 1250n }];
-    const { outcome, transaction } = await (
-      await cluster.createWallet(77)
-    ).payAtomically({ idempotencyKey: "a", legs });
-    assert.equal(outcome, "currency_mismatch");
+    const recipient = (await (await createWallet(0)).openAccount(opening)).openedAccount ?? assert.fail();
+    // Format 1 signs no currency.
+    const legs = [{ sender: 77, recipient, amount: "1250" }];
+    const operation = { kind: "atomic_transfer" as const, legs, reference: "00".repeat(16), cosignatures: [] };
+    await cluster.sendTransactions(77, [{ nonce: 0n, operation, isFormat1: true }]);
+    assert.equal(await getResultCode(cluster.createClient().getStatus({ sender: 77, nonce: 0n })), "currency_mismatch");
     await cluster.waitForProducers();
     const isSenderQuery = ({ pathname }: URL) => pathname === "/v1/accounts/77";
     const page = await openRoute(context, "");
@@ -87,7 +89,7 @@ void describe("the explorer's answers", () => {
       await sleep(1000);
       await route.continue();
     });
-    await page.goto(`${cluster.listUrls()[0]}/#/transfer/77/${transaction.nonce}`);
+    await page.goto(`${cluster.listUrls()[0]}/#/transfer/77/0`);
     await waitForResult(page, /USD|KWD/);
     assert.match(await page.locator("#result").innerText(), /12\.50 USD/);
 
@@ -114,8 +116,13 @@ void describe("the explorer's answers", () => {
 
   test("a block lists a failed issuance to a missing account", async (context) => {
     await cluster.runCommand("registry", "apply", "--add-issuer=USD:1");
-    const issuer = await cluster.createWallet(1);
-    const { height, outcome } = await issuer.issue({ idempotencyKey: "a", account: 999_999, minorUnits: 1n });
+    const issuer = await createWallet(1);
+    const { height, outcome } = await issuer.issue({
+      idempotencyKey: "a",
+      account: 999_999,
+      minorUnits: 1n,
+      currency: "USD",
+    });
     assert.equal(outcome, "unknown_recipient");
     const text = await readSettledResult(await openRoute(context, `block/${height}`), "Block");
     assert.match(text, /Unknown recipient/);
@@ -173,7 +180,7 @@ void describe("the explorer's answers", () => {
       minorUnits: 1n,
       reference: `INV-${index}-X`,
     }));
-    await (await cluster.createWallet(80)).payBatch(payments);
+    await (await createWallet(80)).payBatch(payments);
     await cluster.waitForProducers();
     // A page costs 21 units, so the next one is refused for over a second.
     const token = await cluster.issueToken("80", "--queries-per-second", "10");

@@ -1,6 +1,4 @@
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
@@ -8,6 +6,7 @@ import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { createSigner, formatAddress } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, saveScreenshot, submitForm, waitForResult } from "../support/browser.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
+import { createTransferOperation } from "../support/wallets.js";
 
 const markup = "<img src=x>";
 const signer = createSigner(Buffer.alloc(32, 1));
@@ -54,7 +53,7 @@ void describe("the explorer", () => {
   test("looks up a transfer, its block and its sender, and shows a reference as text", async (context) => {
     const page = await openPage(context, cluster.listUrls()[0]);
     await waitForBlock(paymentHeight);
-    await submitForm(page, "transfer", formatAddress(7), "0");
+    await submitForm(page, "payment", formatAddress(7), "a");
     await waitForResult(page, /Final.*Applied.*1,234\.05 USD.*<img src=x>/);
     assert.equal(await page.locator("#result img").count(), 0);
     await saveScreenshot(page, "transfer");
@@ -72,20 +71,28 @@ void describe("the explorer", () => {
 
   test("shows an amount in its sender's currency", async (context) => {
     const account = await openUnusedAccount("JPY");
-    const wallet = cluster.createClient().createWallet({ account, signer, store: cluster.store });
+    const wallet = cluster.createClient().createWallet({ account, signer });
     const { height } = await wallet.pay({ idempotencyKey: "a", recipient: 8, amount: "1250" });
     await waitForBlock(height);
-    for (const route of [`transfer/${account}/0`, `block/${height}`]) {
+    for (const route of [`payment/${account}/a`, `block/${height}`]) {
       await waitForResult(await openPage(context, `${cluster.listUrls()[0]}/#/${route}`), "1,250 JPY");
     }
   });
 
   test("pages and filters a payout's statement, whose log entry has no amount", async (context) => {
-    const path = join(cluster.rootDirectory, "payout.csv");
-    const rows = Array.from({ length: 25 }, (_, index) => `${100 + index},1.00,Gebühr ${index}\n`);
-    writeFileSync(path, `recipient,amount,reference\n${rows.join("")}`);
-    await cluster.runCommand("payout", path, "--from", "20");
+    // Payouts of version 0.2.1 wrote such entries before and after their rows.
+    const operation = { ...createTransferOperation("log"), recipient: 2 ** 32 - 1 };
+    await cluster.sendTransactions(20, [{ nonce: 2n ** 63n, operation }]);
     const wallet = await cluster.createWallet(20);
+    await wallet.payBatch(
+      Array.from({ length: 25 }, (_, index) => ({
+        idempotencyKey: `row-${index}`,
+        recipient: 100 + index,
+        amount: "1.00",
+        reference: `Gebühr ${index}`,
+      })),
+    );
+    await cluster.sendTransactions(20, [{ nonce: 2n ** 63n + 1n, operation }]);
     await waitForBlock(
       (await wallet.pay({ idempotencyKey: "a", recipient: 8, amount: "1", reference: "last" })).height,
     );
@@ -210,18 +217,16 @@ void describe("the explorer", () => {
     const account = await openUnusedAccount("USD");
     const validators = cluster.listNodes("validator").slice(2);
     const runningValidators = [...validators];
-    // The stall begins after the store's claim is final, and before the rotation is sent.
+    // The stall begins before the rotation is sent.
     const sign: typeof signer.sign = (message, transaction) => {
       if (transaction.operation.kind === "rotate_key") {
         for (const { pid } of runningValidators.splice(0)) process.kill(pid, "SIGKILL");
       }
       return signer.sign(message, transaction);
     };
-    const wallet = cluster
-      .createClient()
-      .createWallet({ account, signer: { publicKey: signer.publicKey, sign }, store: cluster.store });
+    const wallet = cluster.createClient().createWallet({ account, signer: { publicKey: signer.publicKey, sign } });
     const rotation = wallet.rotateKey({ idempotencyKey: "a", newKey: createSigner(Buffer.alloc(32, 2)).publicKey });
-    const page = await openPage(context, `${url}/#/transfer/${account}/0`);
+    const page = await openPage(context, `${url}/#/payment/${account}/a`);
     await waitForResult(page, "Pending");
     assert.doesNotMatch(await page.locator("#result").innerText(), /Applied/);
     const hasText = /no quorum.*50\.0% of the stake.*validator-2 \(25%\), validator-3 \(25%\)/;

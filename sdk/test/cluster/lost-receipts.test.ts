@@ -2,410 +2,200 @@ import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Client, LedgerError, StreamedOutcome } from "../../src/index.js";
+import type { FinalOutcome } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
-import { startMockProducer } from "../support/mock-producer.js";
-import { assertPaidTotal, createTransferOperation, MemoryStore } from "../support/wallets.js";
+import {
+  createProblem,
+  createResets,
+  type Fault,
+  type MockRequest,
+  startFaultyUrls,
+  startMockProducer,
+  withholdResponse,
+} from "../support/mock-producer.js";
+import { assertPaidTotal, createTransferOperation, getResultCode, readStream } from "../support/wallets.js";
 
 const request = { idempotencyKey: "invoice", recipient: 1, minorUnits: 1n };
+const payingAccounts = [20, 21, 22, 23];
 
 // The first test runs while the restored chain is lower than the lost one.
-void describe("a payment that a restore of the cluster lost", () => {
+void describe("a payment that a restore of the cluster lost, and that a URL replays", () => {
   const cluster = new Cluster();
-  const { tables } = new MemoryStore();
-  /** By account. */
-  const lostPayments = new Map<number, { height: number; statusQuery: string; statusResponse: unknown }>();
-  /** By path. */
-  const lostBlocks = new Map<string, unknown>();
-  let lostPage: unknown;
+  /** By `getReplayKey`. */
+  const lostResponses = new Map<string, unknown>();
+  let lostPayment: FinalOutcome;
   let lostCursor: string;
-  let fillerNonce = 0n;
+  let lostHeight: number;
 
-  async function advanceChain(height: number) {
-    const client = cluster.createClient();
-    while ((await client.getAccount(2)).height <= height)
-      await cluster.sendTransactions(2, [{ nonce: fillerNonce++, operation: createTransferOperation("filler") }]);
-    await cluster.waitForProducers();
+  /** A submission gets the response to the look-up of its id. */
+  function getReplayKey({ path, body }: Pick<MockRequest, "path" | "body">): string {
+    return /"id":"\w+"/.exec(body)?.[0] ?? path.replace(/[?&](known_block|to_height)=[^&]*/g, "") + body;
   }
 
   before(async () => {
     await cluster.start();
-    for (const sender of [16, 17]) await payOtherRequest(sender);
-    await advanceChain(1);
+    await (await cluster.createWallet(16)).pay(request);
     await cluster.createBackups();
-    await advanceChain((await cluster.createClient().getAccount(2)).height + 30);
-    for (const sender of [10, 11, 13, 14, 15, 19]) {
-      const wallet = await cluster.createWallet(sender, undefined, { store: new MemoryStore(tables) });
-      const { height, transaction } = await wallet.pay(request);
-      await cluster.waitForProducers();
-      const statusQuery = JSON.stringify({ transactions: [{ sender, nonce: transaction.nonce }] });
-      const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions/status`, {
-        method: "POST",
-        headers: { "content-type": "application/json" },
-        body: statusQuery,
-      });
-      lostPayments.set(sender, { height, statusQuery, statusResponse: await response.json() });
-    }
+    await cluster.advanceChain((await cluster.createClient().getRegistry()).height + 30);
+    for (const account of [10, ...payingAccounts])
+      lostPayment = await (await cluster.createWallet(account)).pay(request);
     await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
-    await cluster.waitForProducers();
-    lostPage = await (await fetch(`${cluster.listUrls()[0]}/v1/outcomes?account=3&receipts=true&cursor=1-0`)).json();
-    const outcomes = cluster.createClient().streamOutcomes({ account: 3, follow: false });
-    const lastOutcome = (await outcomes.next()).value as StreamedOutcome;
-    lostCursor = lastOutcome.cursor;
-    for (let height = 1; height <= lastOutcome.height; height++) {
-      const path = `/v1/blocks/${height}`;
-      lostBlocks.set(path, await (await fetch(`${cluster.listUrls()[0]}${path}`)).json());
-    }
+
+    const cleanups: (() => void)[] = [];
+    const recordingUrl = await startMockProducer(
+      { after: (cleanup) => cleanups.push(cleanup) },
+      async (mockRequest) => {
+        const response = await mockRequest.forward(cluster.listUrls()[0]);
+        lostResponses.set(getReplayKey(mockRequest), response);
+        return response;
+      },
+    );
+    const client = cluster.createClient({ urls: [recordingUrl] });
+    lostCursor = (await readStream(client, { account: 3 }))[0]?.cursor ?? assert.fail();
+    await readStream(client, { account: 3, cursor: lostCursor });
+    await client.confirmReceipt(lostPayment.receipt);
+    // The registry is the oldest of the recorded states, so that they are consistent for a new client.
+    const registry = await cluster.fetchJson("/v1/registry");
+    await client.getStatus({ sender: 3, nonce: 0n });
+    for (const sender of [10, ...payingAccounts]) await client.getAccount(sender);
+    for (const sender of [10, ...payingAccounts])
+      await client.getStatus({ sender, idempotencyKey: request.idempotencyKey });
+    lostHeight = (await client.getRegistry()).height;
+    lostResponses.set("/v1/registry", registry);
+    for (const cleanup of cleanups) cleanup();
+
     await cluster.restoreBackups();
-    await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("restored") }]);
-    await cluster.waitForProducers();
+    await cluster.sendTransactions(3, [{ nonce: 1n, operation: createTransferOperation("restored") }]);
   });
   after(() => cluster.stop());
 
-  async function assertReplayIsRefused(context: TestContext, account: number, isChainHigher: boolean) {
-    const { height, statusQuery, statusResponse } = lostPayments.get(account) ?? assert.fail();
-    if (isChainHigher) await advanceChain(height);
-    // A client starts at a random URL, so the first one that gets the status query replays the lost receipt.
-    let liarUrl: string | undefined;
-    const startProducer = (url: string) =>
-      startMockProducer(context, ({ body, forward }) =>
-        body === statusQuery && (liarUrl ??= url) === url ? statusResponse : forward(url),
-      );
-    const client = cluster.createClient({ urls: await Promise.all(cluster.listUrls().map(startProducer)) });
-    assert.equal((await client.getAccount(account)).height > height, isChainHigher);
-    const wallet = await cluster.createWallet(account, client, { store: new MemoryStore(tables) });
-    assert.equal((await wallet.getStatus(request.idempotencyKey))?.status, "unknown");
-    assert.notEqual(liarUrl, undefined);
-    assert.equal((await wallet.pay(request)).outcome, "applied");
-    await assertPaidTotal(wallet, 1n);
-  }
-
-  test("is not reported from a replayed receipt while the restored chain is lower", (context) =>
-    assertReplayIsRefused(context, 10, false));
-
-  test("is not reported from a replayed receipt once the restored chain is higher", (context) =>
-    assertReplayIsRefused(context, 11, true));
-
-  /** The first URL that gets a query of `pathPrefix` replays `response`. With `isPruned`, no URL serves a header. */
-  async function createReplayClient(context: TestContext, pathPrefix: string, response: unknown, isPruned = false) {
-    let liarUrl: string | undefined;
-    const startProducer = (url: string) =>
-      startMockProducer(context, ({ path, forward }) => {
-        if (isPruned && path.startsWith("/v1/blocks/"))
-          return { status: 410, code: "pruned", detail: "pruned", retryable: true };
-        return path.startsWith(pathPrefix) && (liarUrl ??= url) === url ? response : forward(url);
-      });
-    return cluster.createClient({ urls: await Promise.all(cluster.listUrls().map(startProducer)) });
-  }
-
-  async function fetchReplayedStatus(context: TestContext, isPruned: boolean) {
-    const { statusResponse } = lostPayments.get(13) ?? assert.fail();
-    const client = await createReplayClient(context, "/v1/transactions/status", statusResponse, isPruned);
-    return (await client.getStatus({ sender: 13, nonce: 0n })).status;
-  }
-
-  test("is not reported to a client whose first response is the replayed receipt", async (context) => {
-    assert.equal(await fetchReplayedStatus(context, false), "unknown");
-  });
-
-  test("is not reported to a client whose second response is the replayed receipt", async (context) => {
-    const { statusQuery, statusResponse } = lostPayments.get(13) ?? assert.fail();
-    let queryCount = 0;
-    const startProducer = (url: string) =>
-      startMockProducer(context, ({ body, forward }) =>
-        body === statusQuery && ++queryCount === 2 ? statusResponse : forward(url),
-      );
-    const client = cluster.createClient({ urls: await Promise.all(cluster.listUrls().map(startProducer)) });
-    assert.equal((await client.getStatus({ sender: 13, nonce: 0n })).status, "unknown");
-    assert.ok(queryCount > 2, `${queryCount} status queries`);
-  });
-
-  test("is not reported to the wallet of a new client whose submission gets the replayed receipt", async (context) => {
-    const { statusResponse } = lostPayments.get(19) ?? assert.fail();
-    let liarUrl: string | undefined;
-    const startProducer = (url: string) =>
-      startMockProducer(context, ({ path, transactions, forward }) =>
-        path.startsWith("/v1/transactions/batch") && transactions[0]?.nonce === "0" && (liarUrl ??= url) === url
-          ? statusResponse
-          : forward(url),
-      );
-    const client = cluster.createClient({ urls: await Promise.all(cluster.listUrls().map(startProducer)) });
-    const wallet = await cluster.createWallet(19, client, { store: new MemoryStore(tables) });
-    assert.equal((await wallet.pay(request)).outcome, "applied");
-    assert.notEqual(liarUrl, undefined);
-    await assertPaidTotal(wallet, 1n);
-  });
-
-  test("is not streamed to a client whose first response is the replayed page", async (context) => {
-    const client = await createReplayClient(context, "/v1/outcomes", lostPage);
-    const outcome = (await client.streamOutcomes({ account: 3, follow: false }).next()).value as StreamedOutcome;
-    assert.deepEqual(outcome.operation, createTransferOperation("restored"));
-  });
-
-  test("is not reported from a replayed receipt whose height every URL has pruned", async (context) => {
-    await advanceChain(lostPayments.get(13)?.height ?? assert.fail());
-    const status = await fetchReplayedStatus(context, true);
-    expectKnownFailure("without its header, a lost receipt cannot be distinguished from an intact one", () => {
-      assert.equal(status, "unknown");
-    });
-  });
-
-  /**
-   * The first URL that gets a header query or `account`'s status query replays its responses from before the restore, or
-   * with `fault.deniesHeaders` calls all headers pruned. The others then reset each request that satisfies `fault.isReset`.
-   */
-  async function createResetClient(
-    context: TestContext,
-    account: number,
-    fault: { deniesHeaders?: boolean; isReset: (path: string) => boolean },
-    options: { timeoutMs?: number } = {},
-  ) {
-    const { statusQuery, statusResponse } = lostPayments.get(account) ?? assert.fail();
-    await advanceChain(lostBlocks.size);
-    let liarUrl: string | undefined;
-    const startProducer = (url: string) =>
-      startMockProducer(context, ({ path, body, forward }) => {
-        if ((body === statusQuery || lostBlocks.has(path)) && (liarUrl ??= url) === url) {
-          if (body === statusQuery) return statusResponse;
-          return fault.deniesHeaders
-            ? { status: 410, code: "pruned", detail: "pruned", retryable: true }
-            : lostBlocks.get(path);
-        }
-        if (liarUrl !== undefined && url !== liarUrl && fault.isReset(path)) throw new Error("connection reset");
-        return forward(url);
-      });
-    const client = cluster.createClient({
-      ...options,
-      urls: await Promise.all(cluster.listUrls().slice(0, 2).map(startProducer)),
-    });
-    await client.getAccount(account);
-    return client;
-  }
-
-  function createHeaderResets(count: number, deniesHeaders = false) {
-    const requestCounts = new Map<string, number>();
-    const isReset = (path: string) => {
-      const requestCount = (requestCounts.get(path) ?? 0) + 1;
-      requestCounts.set(path, requestCount);
-      return lostBlocks.has(path) && requestCount <= count;
+  /** Returns a client with one URL that replays the lost responses, and how often that has happened. */
+  async function createDeceivedClient(context: TestContext, fault: Partial<Fault> = {}, attemptTimeoutMs = 20_000) {
+    const [realUrl] = cluster.listUrls();
+    const replays = { count: 0 };
+    const respond = (mockRequest: MockRequest) => {
+      const response = lostResponses.get(getReplayKey(mockRequest));
+      if (response !== undefined) replays.count++;
+      return response ?? mockRequest.forward(realUrl);
     };
-    return { deniesHeaders, isReset };
+    const urls = await startFaultyUrls(context, realUrl, { respond, ...fault });
+    return { client: cluster.createClient({ urls, attemptTimeoutMs }), replays };
   }
 
-  for (const [count, deniesHeaders] of [
-    [1, false],
-    [7, true],
-  ] as const) {
-    const condition = `after ${count} header query resets, if the liar ${deniesHeaders ? "denies" : "replays"} the header`;
-    test(`is not reported ${condition}`, async (context) => {
-      const client = await createResetClient(context, 13, createHeaderResets(count, deniesHeaders));
-      assert.equal((await client.getStatus({ sender: 13, nonce: 0n })).status, "unknown");
-    });
+  const hasBody = ({ body }: MockRequest) => body !== "";
 
-    test(`invalidates its cursor ${condition}`, async (context) => {
-      const client = await createResetClient(context, 13, createHeaderResets(count, deniesHeaders));
-      await assert.rejects(client.streamOutcomes({ account: 2, cursor: lostCursor, follow: false }).next(), {
+  async function fetchReplayedStatuses(context: TestContext, fault: Partial<Fault> = {}) {
+    const fetchStatus = async (key: { sender: number; nonce: bigint } | { sender: number; idempotencyKey: string }) => {
+      const { client, replays } = await createDeceivedClient(context, fault);
+      const result = await getResultCode(client.getStatus(key));
+      assert.ok(replays.count > 0);
+      return result;
+    };
+    return [
+      await fetchStatus({ sender: 10, idempotencyKey: request.idempotencyKey }),
+      await fetchStatus({ sender: 3, nonce: 0n }),
+    ];
+  }
+
+  /** The first account's liar replays the whole lost chain, and the second's only the receipt. */
+  async function assertReplayIsRefused(context: TestContext, accounts: number[]) {
+    for (const [index, account] of accounts.entries()) {
+      const fault = index === 0 ? {} : { isAffected: hasBody };
+      assert.deepEqual(await fetchReplayedStatuses(context, fault), ["unknown", "unknown"]);
+      const { client, replays } = await createDeceivedClient(context, fault);
+      const wallet = await cluster.createWallet(account, client);
+      assert.equal((await wallet.pay(request)).outcome, "applied");
+      assert.ok(replays.count > 0);
+      await assertPaidTotal(await cluster.createWallet(account), 1n);
+    }
+  }
+
+  test("is not reported while the restored chain is lower", async (context) => {
+    assert.ok((await cluster.createClient().getRegistry()).height < lostPayment.height);
+    await assertReplayIsRefused(context, payingAccounts.slice(0, 2));
+  });
+
+  test("is not reported once the restored chain is higher", async (context) => {
+    await cluster.advanceChain(lostHeight);
+    await assertReplayIsRefused(context, payingAccounts.slice(2));
+  });
+
+  test("is not reported as the second answer to a status", async (context) => {
+    let queryCount = 0;
+    const { client, replays } = await createDeceivedClient(context, {
+      urlCount: 3,
+      isAffected: (mockRequest) => hasBody(mockRequest) && ++queryCount === 2,
+    });
+    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
+    assert.equal(replays.count, 1);
+  });
+
+  test("is not streamed, and confirms neither its cursor nor its saved receipt", async (context) => {
+    const createClient = async (pathPrefix: string) =>
+      (await createDeceivedClient(context, { isAffected: ({ path }) => path.startsWith(pathPrefix) })).client;
+    for (const pathPrefix of ["/", "/v1/outcomes", "/v1/headers"]) {
+      const outcomes = await readStream(await createClient(pathPrefix), { account: 3 });
+      assert.deepEqual(
+        outcomes.map(({ operation }) => operation),
+        [createTransferOperation("restored")],
+      );
+      await assert.rejects(readStream(await createClient(pathPrefix), { account: 3, cursor: lostCursor }), {
         code: "cursor_invalid",
       });
-    });
-  }
-
-  test("is not reported while the honest URL resets every header query", async (context) => {
-    const client = await createResetClient(context, 13, createHeaderResets(Infinity), { timeoutMs: 5000 });
-    await assert.rejects(client.getStatus({ sender: 13, nonce: 0n }), { code: "timeout" });
-  });
-
-  test("is not reported after an outage of the honest URL has ended", async (context) => {
-    const fault = { isReset: () => true };
-    const client = await createResetClient(context, 13, fault);
-    await client.getStatus({ sender: 13, nonce: 0n });
-    fault.isReset = () => false;
-    const deadlineMs = Date.now() + 30_000;
-    while ((await client.getStatus({ sender: 13, nonce: 0n })).status !== "unknown") {
-      assert.ok(Date.now() < deadlineMs, "the client still reports the lost receipt");
-      await sleep(100);
+      await assert.rejects((await createClient(pathPrefix)).confirmReceipt(lostPayment.receipt), {
+        code: "receipt_lost",
+      });
     }
   });
 
-  async function payOtherRequest(account: number, client?: Client) {
-    const wallet = await cluster.createWallet(account, client, { store: new MemoryStore(tables) });
-    const idempotencyKey = client === undefined ? "direct" : "proxied";
-    assert.equal((await wallet.pay({ ...request, idempotencyKey })).outcome, "applied");
-  }
-
-  function countNewGenerationRecords() {
-    return [...tables.reservations.keys()].filter((key) => key.includes("generation-1/")).length;
-  }
-
-  test("starts a store generation after one header query reset", async (context) => {
-    const recordCount = countNewGenerationRecords();
-    await payOtherRequest(14, await createResetClient(context, 14, createHeaderResets(1)));
-    assert.ok(countNewGenerationRecords() > recordCount);
-  });
-
-  test("starts a store generation after the store was anchored during an outage of the honest URL", async (context) => {
-    const recordCount = countNewGenerationRecords();
-    await payOtherRequest(15, await createResetClient(context, 15, { isReset: () => true }));
-    await payOtherRequest(15);
-    assert.ok(countNewGenerationRecords() > recordCount);
-  });
-
-  /** The first URL that gets a request replays the lost receipt and headers. `injectFault` runs at the other one. */
-  async function fetchStatusWithFault(context: TestContext, injectFault: (path: string) => unknown) {
-    const { statusQuery, statusResponse } = lostPayments.get(13) ?? assert.fail();
-    await advanceChain(lostBlocks.size);
-    let liarUrl: string | undefined;
-    const startProducer = (url: string) =>
-      startMockProducer(context, async ({ path, body, forward }) => {
-        if ((liarUrl ??= url) === url)
-          return body === statusQuery ? statusResponse : (lostBlocks.get(path) ?? forward(url));
-        await injectFault(path);
-        return forward(url);
-      });
-    const urls = await Promise.all(cluster.listUrls().slice(0, 2).map(startProducer));
-    return (await cluster.createClient({ urls, attemptTimeoutMs: 20_000 }).getStatus({ sender: 13, nonce: 0n })).status;
-  }
-
-  function createResets(count: number, pathPrefix = "/") {
-    return (path: string) => {
-      if (path.startsWith(pathPrefix) && count-- > 0) throw new Error("connection reset");
-    };
-  }
-
-  test("is not reported to a new client after two resets of the honest URL", async (context) => {
-    assert.equal(await fetchStatusWithFault(context, createResets(2)), "unknown");
-  });
-
-  test("is not reported to a new client after three resets of the honest URL", async (context) => {
-    const status = await fetchStatusWithFault(context, createResets(3));
-    expectKnownFailure("a URL that fails three consecutive requests counts as unavailable", () => {
-      assert.equal(status, "unknown");
+  const honestFaults: Record<string, () => Fault["beforeHonestRequest"]> = {
+    "resets three connections": () => createResets(3),
+    "resets seven connections": () => createResets(7),
+    "is slow": () => () => sleep(1100),
+    "serves no header":
+      () =>
+      ({ path }) => {
+        assert.doesNotMatch(path, /^\/v1\/(headers|blocks)/);
+      },
+  };
+  for (const [description, createHook] of Object.entries(honestFaults)) {
+    test(`is not reported if the only honest URL ${description}`, async (context) => {
+      assert.deepEqual(await fetchReplayedStatuses(context, { beforeHonestRequest: createHook() }), [
+        "unknown",
+        "unknown",
+      ]);
     });
-  });
+  }
 
-  test("is not reported after a header query reset of a slow honest URL", async (context) => {
-    const injectReset = createResets(1, "/v1/blocks/");
-    const injectFault = async (path: string) => {
-      injectReset(path);
-      if (path === "/v1/registry") await sleep(1100);
-    };
-    assert.equal(await fetchStatusWithFault(context, injectFault), "unknown");
-  });
-
-  test("does not make an intact payment unknown if one of two URLs denies it and resets header queries", async (context) => {
-    const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions/status`, {
-      method: "POST",
-      headers: { "content-type": "application/json" },
-      body: lostPayments.get(13)?.statusQuery,
-    });
-    const denial: unknown = await response.json();
-    let liarUrl: string | undefined;
-    const startProducer = (url: string) =>
-      startMockProducer(context, ({ path, body, forward }) => {
-        if ((liarUrl ??= url) !== url) return forward(url);
-        if (path.startsWith("/v1/blocks/")) throw new Error("connection reset");
-        return body === "" ? forward(url) : denial;
-      });
-    const urls = await Promise.all(cluster.listUrls().slice(0, 2).map(startProducer));
-    const result = await cluster
-      .createClient({ urls, timeoutMs: 3000 })
-      .getStatus({ sender: 16, nonce: 0n })
-      .then(
-        ({ status }) => status,
-        (error: unknown) => (error as LedgerError).code,
+  test("is not reported if every URL has pruned its height, and old and new keys need no header", async (context) => {
+    const startPrunedUrl = (url: string) =>
+      startMockProducer(context, ({ path, forward }) =>
+        /^\/v1\/(headers|blocks)/.test(path) ? createProblem("pruned") : forward(url),
       );
-    assert.match(result, /^(final|timeout)$/);
-    expectKnownFailure("the receipt's header check waits for the only other URL", () => {
-      assert.equal(result, "final");
+    const respond = (mockRequest: MockRequest) =>
+      lostResponses.get(getReplayKey(mockRequest)) ?? mockRequest.forward(cluster.listUrls()[0]);
+    const urls = await startFaultyUrls(context, cluster.listUrls()[0], { isAffected: hasBody, respond });
+    const client = cluster.createClient({
+      urls: [...(await Promise.all(urls.map(startPrunedUrl))), await startMockProducer(context, withholdResponse)],
     });
+    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
+    const wallet = await cluster.createWallet(16, client);
+    assert.equal((await wallet.pay(request)).transaction.generation, "0");
+    await assertPaidTotal(wallet, 1n);
   });
 
-  test("is not reported after three header query resets of the only honest URL that has not pruned", async (context) => {
-    const { statusQuery, statusResponse } = lostPayments.get(13) ?? assert.fail();
-    await advanceChain(lostBlocks.size);
-    const injectReset = createResets(3, "/v1/blocks/");
-    let liarUrl: string | undefined;
-    let archiveUrl: string | undefined;
-    const startProducer = (url: string) =>
-      startMockProducer(context, ({ path, body, forward }) => {
-        if ((liarUrl ??= url) === url)
-          return body === statusQuery ? statusResponse : (lostBlocks.get(path) ?? forward(url));
-        if (lostBlocks.has(path) && (archiveUrl ??= url) !== url)
-          return { status: 410, code: "pruned", detail: "pruned", retryable: true };
-        injectReset(path);
-        return forward(url);
-      });
-    const urls = await Promise.all(cluster.listUrls().map(startProducer));
-    const client = cluster.createClient({ urls, attemptTimeoutMs: 20_000 });
-    assert.equal((await client.getStatus({ sender: 13, nonce: 0n })).status, "unknown");
-  });
-
-  /** Of four URLs, one serves the headers of `lostBlocks`' heights, two have pruned them, and one runs `injectFault`. */
-  async function createPrunedWallet(
-    context: TestContext,
-    account: number,
-    injectFault: (path: string) => unknown,
-    timeoutMs = 120_000,
-  ) {
-    await advanceChain(lostBlocks.size);
-    const startProducer = (url: string, index: number) =>
-      startMockProducer(context, async ({ path, forward }) => {
-        if (index === 0) await injectFault(path);
-        const isPruned = index !== 1 && lostBlocks.has(path);
-        return isPruned ? { status: 410, code: "pruned", detail: "pruned", retryable: true } : forward(url);
-      });
-    const urls = await Promise.all(cluster.listUrls().map(startProducer));
-    const client = cluster.createClient({ urls, timeoutMs });
-    return cluster.createWallet(account, client, { store: new MemoryStore(tables) });
-  }
-
-  test("does not block new payments if one URL has the old headers and one of three others resets their queries", async (context) => {
-    const wallet = await createPrunedWallet(context, 16, createResets(Infinity, "/v1/blocks/"), 15_000);
-    const result = await wallet.pay(request).then(
-      ({ outcome }) => outcome,
-      (error: unknown) => (error as LedgerError).code,
-    );
-    assert.match(result, /^(applied|timeout|pruned)$/);
-    expectKnownFailure("the header check waits for a URL that may be an honest archive", () => {
-      assert.equal(result, "applied");
-    });
-  });
-
-  test("does not make each payment query a silent URL for a header that only one URL has", async (context) => {
-    let headerQueryCount = 0;
-    const wallet = await createPrunedWallet(context, 17, (path) => {
-      if (lostBlocks.has(path)) headerQueryCount++;
-      return new Promise(() => undefined);
-    });
-    await wallet.pay(request);
-    headerQueryCount = 0;
-    assert.equal((await wallet.pay({ ...request, idempotencyKey: "second" })).outcome, "applied");
-    expectKnownFailure("each batch checks the provisional anchor again", () => {
-      assert.equal(headerQueryCount, 0);
-    });
-  });
-
-  test("is not reported from a replayed receipt of the only reachable URL", async (context) => {
-    const url = await startMockProducer(context, () => lostPayments.get(13)?.statusResponse);
-    const { status } = await cluster.createClient({ urls: [url] }).getStatus({ sender: 13, nonce: 0n });
-    expectKnownFailure("only another producer can show the recovery", () => {
+  test("is not reported by the only reachable URL, whose client stops once another answers", async (context) => {
+    let isHonestUrlDown = true;
+    const beforeHonestRequest = () => {
+      assert.ok(!isHonestUrlDown);
+    };
+    const { client } = await createDeceivedClient(context, { beforeHonestRequest }, 4000);
+    const status = await getResultCode(client.getStatus({ sender: 3, nonce: 0n }));
+    isHonestUrlDown = false;
+    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "chain_mismatch");
+    expectKnownFailure("only another producer can show the generation", () => {
       assert.equal(status, "unknown");
-    });
-  });
-
-  test("cannot repeat a second store's payment after a second restore of the same backups", async () => {
-    const createWallet = () => cluster.createWallet(12, undefined, { store: new MemoryStore() });
-    const wallet = await createWallet();
-    await wallet.pay({ ...request, idempotencyKey: "other" });
-    const { nonce, operation, expiry_height } = (await wallet.pay(request)).transaction;
-    await cluster.restoreBackups();
-    assert.equal((await (await createWallet()).pay(request)).outcome, "applied");
-    const [status] = await cluster.sendTransactions(12, [
-      { nonce: BigInt(nonce), operation, expiryHeight: BigInt(expiry_height) },
-    ]);
-    expectKnownFailure("the second fence ends below the window that follows the first fence", () => {
-      assert.equal(status, "conflict");
     });
   });
 });

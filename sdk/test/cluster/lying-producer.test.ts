@@ -37,11 +37,12 @@ const lies: Record<string, (context: LieContext) => unknown> = {
   "pays and claims expiry": claimAfterExecuting({ status: "expired", resubmit: true }),
   "pays and claims a conflict": claimAfterExecuting({ status: "conflict", resubmit: false }),
   "pays and claims a wrong key": claimAfterExecuting({ status: "refused", resubmit: false, code: "wrong_key" }),
-  "pays and claims full nonce ranges": claimAfterExecuting({
-    status: "refused",
-    resubmit: true,
-    code: "nonce_ranges_full",
-  }),
+  ...Object.fromEntries(
+    ["attempt_not_open", "wrong_generation", "import_required", "format_not_accepted"].map((code) => [
+      `pays and claims ${code}`,
+      claimAfterExecuting({ status: "refused", resubmit: false, code }),
+    ]),
+  ),
   "pays and never responds": async ({ execute }) => execute().then(() => new Promise(() => undefined)),
   "pays and reports a failed outcome": modifyProof(({ records }) => {
     for (const record of records) record.outcome = "insufficient_funds";
@@ -50,7 +51,7 @@ const lies: Record<string, (context: LieContext) => unknown> = {
     ({ finality }) => (finality.certificate.vote.rank.round = "999999"),
   ),
   "pays and names a later epoch": modifyProof(({ finality }) => (finality.certificate.vote.epoch = "9")),
-  "pays and presents another nonce's receipt as a conflict": async ({ execute, earlier }) => {
+  "pays and presents another key's receipt as a conflict": async ({ execute, earlier }) => {
     await execute();
     const results = earlier.response.results.map((result) => ({
       ...result,
@@ -70,31 +71,32 @@ void describe("a lying producer", { concurrency: true }, () => {
   after(() => cluster.stop());
 
   for (const [index, [name, lie]] of Object.entries(lies).entries()) {
-    test(`${name}: the payment is made once, with its first nonce`, async (context) => {
+    test(`${name}: the payment is made once, in its first attempt`, async (context) => {
       const [realUrl] = cluster.listUrls();
-      const submittedNonces: string[] = [];
+      const submittedAttempts: unknown[] = [];
       let earlier: LieContext["earlier"] | undefined;
       let lieCount = 0;
       // Whichever of the two gets the second payment first is the liar.
       const respond = async (request: MockRequest) => {
         const [transaction] = request.transactions;
         if (transaction?.operation.kind !== "transfer") return request.forward(realUrl);
-        submittedNonces.push(transaction.nonce);
+        submittedAttempts.push(transaction.payment?.attempt);
         const execute = async (): Promise<BatchResponse> => {
           const response = await request.forward<BatchResponse>(realUrl);
           return response.results[0]?.status === "final" ? response : execute();
         };
-        if (transaction.nonce === "0") return (earlier = { response: await execute(), transaction }).response;
+        if (transaction.operation.amount === "100")
+          return (earlier = { response: await execute(), transaction }).response;
         assert.ok(earlier);
         return lieCount++ === 0 ? lie({ request, execute, earlier }) : request.forward(realUrl);
       };
       const urls = [await startMockProducer(context, respond), await startMockProducer(context, respond)];
       const wallet = await cluster.createWallet(10 + index, cluster.createClient({ urls }));
       await wallet.pay({ idempotencyKey: "earlier", recipient: 1, minorUnits: 100n });
-      const payment = await wallet.pay({ idempotencyKey: "target", recipient: 1, minorUnits: 1n });
-      assert.deepEqual([payment.outcome, payment.transaction.nonce], ["applied", "1"]);
+      const payment = await wallet.pay({ idempotencyKey: "target", recipient: 1, minorUnits: 1n, retryFailed: true });
+      assert.deepEqual([payment.outcome, payment.attempt], ["applied", 0]);
       assert.ok(lieCount >= 2);
-      assert.deepEqual([...new Set(submittedNonces)], ["0", "1"]);
+      assert.deepEqual([...new Set(submittedAttempts)], [0]);
       assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 101n);
     });
   }
@@ -102,7 +104,7 @@ void describe("a lying producer", { concurrency: true }, () => {
   test("if every producer denies a payment that it made, the result is unresolved until an honest one answers", async (context) => {
     const [realUrl] = cluster.listUrls();
     const url = await startMockProducer(context, async (request) => {
-      if (request.path === "/v1/transactions/status")
+      if (request.path.startsWith("/v1/payments/status"))
         return { results: [{ status: "unknown", resubmit: true }], proofs: [] };
       const response = await request.forward(realUrl);
       return request.transactions[0]?.operation.kind !== "transfer"
@@ -110,7 +112,7 @@ void describe("a lying producer", { concurrency: true }, () => {
         : createClaims(request, { status: "refused", resubmit: false, code: "invalid_fields" });
     });
     const request = { idempotencyKey: "a", recipient: 1, minorUnits: 1n };
-    const deceived = await cluster.createWallet(100, cluster.createClient({ urls: [url] }));
+    const deceived = await cluster.createWallet(100, cluster.createClient({ urls: [url], timeoutMs: 10_000 }));
     await assert.rejects(deceived.pay(request), { name: "UnresolvedError", code: "invalid_fields" });
     const repeating = await cluster.createWallet(100, cluster.createClient({ urls: [url], timeoutMs: 10_000 }));
     assert.deepEqual(
@@ -118,11 +120,11 @@ void describe("a lying producer", { concurrency: true }, () => {
       ["unresolved"],
     );
     const wallet = await cluster.createWallet(100);
-    assert.equal((await wallet.pay(request)).transaction.nonce, "0");
+    assert.equal((await wallet.pay(request)).attempt, 0);
     assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 1n);
   });
 
-  test("an expired transaction is signed again with a later expiry height and the same nonce", async (context) => {
+  test("an expired transaction is signed again with a later expiry height and the same attempt", async (context) => {
     const [realUrl] = cluster.listUrls();
     let firstExpiryHeight: string | undefined;
     const url = await startMockProducer(context, (request) => {
@@ -133,7 +135,7 @@ void describe("a lying producer", { concurrency: true }, () => {
     });
     const wallet = await cluster.createWallet(110, cluster.createClient({ urls: [url] }));
     const { transaction } = await wallet.pay({ idempotencyKey: "a", recipient: 1, minorUnits: 1n });
-    assert.equal(transaction.nonce, "0");
+    assert.equal(transaction.payment?.attempt, 0);
     assert.ok(Number(transaction.expiry_height) > Number(firstExpiryHeight));
   });
 
@@ -164,6 +166,13 @@ void describe("a lying producer", { concurrency: true }, () => {
     const modifications = [
       (entry: OutcomeEntry) => [{ ...entry, operation: { ...entry.operation, amount: "500" } }],
       (entry: OutcomeEntry) => [entry, entry],
+      (entry: OutcomeEntry) => [
+        { ...entry, postings: entry.postings?.map((posting) => ({ ...posting, amount: "500" })) },
+      ],
+      (entry: OutcomeEntry) => [
+        { ...entry, postings: entry.postings?.map((posting) => ({ ...posting, currency: "JPY" })) },
+      ],
+      (entry: OutcomeEntry) => [{ ...entry, sender: 7 }],
       (entry: OutcomeEntry) => [{ ...entry, index: entry.index + 1 }],
     ];
     const url = await startMockProducer(context, async (request) => {

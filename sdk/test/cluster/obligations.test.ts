@@ -1,7 +1,7 @@
-// Seeded sequences of payments, kills, copies and restores. Each obligation has a hidden id, its amount, so the ledger
-// shows how often it was paid, whatever the wallet reported. PROOFLEDGER_SDK_SEEDS=FIRST-LAST selects other seeds.
-// Each seed runs a second time with pruning, an archive that is sometimes absent, connection resets and failovers,
-// and a third time with a store that does not report those failovers.
+// Seeded sequences of payments, kills, delayed deliveries, retries, corrections and cancellations. Each obligation has a
+// hidden id, its amount, so the ledger shows how often it was paid, whatever the wallet reported.
+// PROOFLEDGER_SDK_SEEDS=FIRST-LAST selects other seeds. Each seed runs a second time with pruning, an archive that is
+// sometimes absent and connection resets, and a third time with a URL that replays its earlier responses.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -9,56 +9,73 @@ import { after, before, describe, test, type TestContext } from "node:test";
 
 import {
   type Client,
+  derivePaymentId,
   deriveReference,
   encodeReference,
   type FinalOutcome,
   LedgerError,
-  type PaymentStore,
+  type Operation,
   UnresolvedError,
   type Wallet,
 } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
 import { forwardAvailableReceipts, type MockRequest, startMockProducer } from "../support/mock-producer.js";
-import { createDefaultStore, MemoryStore, type StoreTables } from "../support/wallets.js";
+import { formatPosition, readStream, unknownRecipient } from "../support/wallets.js";
 
 const [firstSeed = 1, lastSeed = 12] = process.env.PROOFLEDGER_SDK_SEEDS?.split("-").map(Number) ?? [];
 const stepCount = 30;
 const recipient = 1;
-const unknownRecipient = 999_999;
-const historyActions = [
-  "prune",
-  "prune",
-  "toggle archive",
-  "toggle archive",
-  "abandon",
-  "abandon",
-  "failover",
-  "failover",
+const actions = [
+  "pay",
+  "pay",
+  "pay",
+  "race",
+  "race",
+  "kill",
+  "delay",
+  "delay",
+  "deliver",
+  "restart",
+  "manual",
+  "retry",
+  "correct",
+  "abort",
+  "cancel",
 ];
+const historyActions = ["prune", "prune", "toggle archive", "toggle archive"];
+
+type Variant = "plain" | "pruning and resets" | "replays";
 
 interface Obligation {
   request: { idempotencyKey: string; recipient: number; minorUnits: bigint; reference?: string };
   isAtomic: boolean;
-  reportedNonces: Set<string>;
+  /** The highest attempt that a call has reported. */
+  reportedAttempt: number;
+  /** "OUTCOME HEIGHT-INDEX" of each call. */
+  reports: Set<string>;
+  /** How many calls may have added an attempt to the first. */
+  extraAttemptCountMax: number;
+  mayBeCorrected: boolean;
+  mayBeCancelled: boolean;
 }
 
 interface Worker {
-  store: MemoryStore;
   client: Client;
   wallet: Wallet;
-  /** The worker is killed after this many more commits, or at a submission whose delivery is delayed. */
+  /** The worker is killed after this many more responses, or at a submission whose delivery is delayed. */
   killPoint?: number | "submission";
   isKilled: boolean;
-  /** The store is restored before the last of this many more commits, which it then applies. */
-  failoverCommitCount: number;
 }
+
+type Call = (wallet: Wallet, obligation: Obligation) => Promise<FinalOutcome>;
 
 class Scenario {
   readonly log: string[] = [];
   readonly #obligations: Obligation[] = [];
   readonly #delayedSubmissions: (() => Promise<unknown>)[] = [];
   readonly #workers: Worker[] = [];
-  readonly #backups: StoreTables[] = [new MemoryStore().tables];
+  /** By path and payment ids, the first response. */
+  readonly #earlierResponses = new Map<string, unknown>();
   #drawCount = 0;
   #requestCount = 0;
   #prunedHeight = 0;
@@ -70,17 +87,15 @@ class Scenario {
     private readonly context: TestContext,
     private readonly account: number,
     private readonly seed: number,
-    private readonly hasHistoryFaults: boolean,
-    private readonly detectsRestores: boolean,
+    private readonly variant: Variant,
   ) {}
 
   async runSteps(): Promise<void> {
-    const { tables } = new MemoryStore();
-    this.#workers.push(await this.#startWorker(tables), await this.#startWorker(tables));
+    this.#workers.push(await this.#startWorker(), await this.#startWorker());
     for (let step = 0; step < stepCount; step++) await this.#runStep();
     this.#hasArchive = true;
-    // The operator retries each unresolved key, and never passes allowDuplicate.
-    for (const worker of this.#workers) await this.#payObligations(worker, this.#obligations);
+    // The operator repeats each key with its original fields.
+    for (const worker of this.#workers) await this.#runCalls(worker, this.#obligations, this.#createPayment());
     for (const deliver of this.#delayedSubmissions) await deliver();
     await this.#checkLedger();
   }
@@ -88,151 +103,144 @@ class Scenario {
   async #runStep(): Promise<void> {
     const index = this.#drawInteger(this.#workers.length);
     const worker = this.#workers[index] as Worker;
-    const action = this.#drawItem([
-      "pay",
-      "pay",
-      "pay",
-      "race",
-      "kill",
-      "delay",
-      "delay",
-      "deliver",
-      "restart",
-      "copy",
-      "restore",
-      "restore running",
-      "manual",
-      "cancel",
-      ...(this.hasHistoryFaults ? historyActions : []),
-    ]);
+    const action = this.#drawItem([...actions, ...(this.variant === "pruning and resets" ? historyActions : [])]);
     this.log.push(`worker ${index}: ${action}`);
-    if (action === "kill") worker.killPoint = this.#drawInteger(this.hasHistoryFaults ? 14 : 5);
+    if (action === "kill") worker.killPoint = this.#drawInteger(5);
     if (action === "delay") worker.killPoint = "submission";
-    if (["pay", "kill", "delay"].includes(action)) await this.#payObligations(worker, this.#drawObligations());
-    if (["kill", "delay", "restart"].includes(action))
-      this.#workers[index] = await this.#startWorker(worker.store.tables);
-    if (action === "pay") this.#backups.push(worker.store.createBackup());
-    if (action === "copy") this.#workers[index] = await this.#startWorker(worker.store.createBackup());
+    if (["pay", "kill", "delay"].includes(action))
+      await this.#runCalls(worker, this.#drawObligations(), this.#createPayment());
+    if (["kill", "delay", "restart"].includes(action)) this.#workers[index] = await this.#startWorker();
     if (action === "deliver") await this.#delayedSubmissions.shift()?.();
-    if (action.startsWith("restore")) await this.#restoreStore(worker.store, action === "restore running");
-    if (action === "manual" || action === "cancel") await this.#sendWithoutStore(action === "manual");
-    if (action === "prune") this.#prunedHeight = await this.#fetchHeight();
+    if (action === "manual") await this.#payWithOtherProgram();
+    if (action === "prune") this.#prunedHeight = (await this.cluster.createClient().getRegistry()).height;
     if (action === "toggle archive") this.#hasArchive = !this.#hasArchive;
-    if (action === "failover") {
-      worker.failoverCommitCount = 1 + this.#drawInteger(12);
-      await this.#payObligations(worker, this.#drawObligations());
-    }
-    if (action === "abandon") {
-      // Another program takes a nonce that the store has reserved, and its receipt is pruned before a worker runs.
-      worker.killPoint = "submission";
-      await this.#payObligations(worker, this.#drawObligations());
-      await this.#sendWithoutStore(true);
-      this.#prunedHeight = await this.#fetchHeight();
-      this.#workers[index] = await this.#startWorker(worker.store.tables);
-    }
-    if (action === "race") {
-      const obligations = this.#drawObligations();
-      await Promise.all(this.#workers.map((racer) => this.#payObligations(racer, obligations.reverse())));
+    if (action === "race") await this.#raceWorkers(this.#drawObligations(), () => this.#createPayment());
+    if (action === "retry")
+      await this.#raceWorkers(this.#selectForAttempts(), () => this.#createPayment({ retryFailed: true }));
+    if (["correct", "abort", "cancel"].includes(action)) {
+      // The other worker still has the original request.
+      await this.#raceWorkers(this.#selectForAttempts(), (racer) =>
+        racer === worker ? this.#createChange(action) : this.#createPayment({ retryFailed: true }),
+      );
     }
   }
 
-  async #startWorker(tables: StoreTables): Promise<Worker> {
+  #createPayment(options: { retryFailed?: boolean; replacesAttempt?: number; recipient?: number } = {}): Call {
+    return (wallet, { request, isAtomic }) => {
+      const { recipient: legRecipient, minorUnits, ...fields } = { ...request, ...options };
+      const leg = { recipient: legRecipient, minorUnits };
+      return isAtomic
+        ? wallet.payAtomically({ ...fields, legs: [{ ...leg, sender: this.account }] })
+        : wallet.pay({ ...fields, ...leg });
+    };
+  }
+
+  #createChange(action: string): Call {
+    return (wallet, obligation) => {
+      const {
+        request: { idempotencyKey },
+        reportedAttempt,
+      } = obligation;
+      if (action === "abort") return wallet.abortAttempt({ idempotencyKey, attempt: reportedAttempt + 1 });
+      obligation[action === "cancel" ? "mayBeCancelled" : "mayBeCorrected"] = true;
+      if (action === "cancel") return wallet.cancelKey({ idempotencyKey });
+      return this.#createPayment({ recipient, replacesAttempt: Math.max(reportedAttempt, 0) })(wallet, obligation);
+    };
+  }
+
+  async #raceWorkers(obligations: Obligation[], createCall: (worker: Worker) => Call): Promise<void> {
+    await Promise.all(this.#workers.map((worker) => this.#runCalls(worker, obligations.reverse(), createCall(worker))));
+  }
+
+  async #runCalls(worker: Worker, obligations: Obligation[], call: Call): Promise<void> {
+    const runCall = async (obligation: Obligation) => {
+      const { request, reportedAttempt } = obligation;
+      try {
+        const result = await call(worker.wallet, obligation);
+        const { outcome, attempt = NaN } = result;
+        this.log.push(`  ${request.idempotencyKey}: ${outcome} in attempt ${attempt}`);
+        if (outcome !== "aborted" && outcome !== "cancelled")
+          assert.equal(getHiddenId(result.transaction), request.minorUnits);
+        assert.ok(attempt >= reportedAttempt, `attempt ${attempt} is reported after attempt ${reportedAttempt}`);
+        obligation.reportedAttempt = Math.max(obligation.reportedAttempt, attempt);
+        obligation.reports.add(`${outcome} ${formatPosition(result)}`);
+      } catch (error) {
+        if (!(error instanceof LedgerError)) throw error;
+        this.log.push(`  ${request.idempotencyKey}: ${error.code}`);
+        if (error instanceof UnresolvedError && worker.isKilled) return;
+        if (error instanceof UnresolvedError && error.code === "pruned" && !this.#hasArchive) return;
+        if (!obligation.mayBeCorrected || !["idempotency_conflict", "attempt_not_open"].includes(error.code))
+          throw error;
+      }
+    };
+    await Promise.all(obligations.map(runCall));
+  }
+
+  async #startWorker(): Promise<Worker> {
     const killWorker = () => {
       worker.isKilled = true;
       worker.client.close();
       throw new Error("killed");
     };
-    const respond = async (isArchive: boolean, request: MockRequest) => {
-      const [url] = this.cluster.listUrls();
-      const hasPayment = request.transactions.some(({ operation }) => operation.kind !== "cancel_nonces");
-      if (worker.killPoint === "submission" && hasPayment) {
-        this.#delayedSubmissions.push(() => request.forward(url));
-        return killWorker();
+    const respond = async (isSecondUrl: boolean, request: MockRequest) => {
+      if (worker.killPoint === "submission" && request.transactions.length > 0) {
+        this.#delayedSubmissions.push(() => this.cluster.submitTransactions(request.transactions));
+        killWorker();
       }
-      const isPruned = (height: number) => height <= this.#prunedHeight && !(isArchive && this.#hasArchive);
-      const resetPoint = this.hasHistoryFaults ? hashText(`${this.seed}/reset/${this.#requestCount++}`) % 8 : -1;
-      assert.notEqual(resetPoint, 0, "reset before the request");
-      const response = await forwardAvailableReceipts(request, url, "pruned", isPruned);
-      assert.notEqual(resetPoint, 1, "reset after the request");
+      const response = await this.#forwardRequest(isSecondUrl, request);
+      if (typeof worker.killPoint === "number" && worker.killPoint-- === 0) killWorker();
       return response;
     };
     const urls = [await startMockProducer(this.context, (request) => respond(false, request))];
-    if (this.hasHistoryFaults) urls.push(await startMockProducer(this.context, (request) => respond(true, request)));
-    const store = this.detectsRestores ? new MemoryStore(tables) : createDefaultStore(tables);
-    const commit: PaymentStore["reserveNonces"] = store.reserveNonces.bind(store);
-    store.reserveNonces = async (...parameters) => {
-      if (worker.isKilled) killWorker();
-      if (--worker.failoverCommitCount === 0) await this.#restoreStore(store, true);
-      const reservations = await commit(...parameters);
-      if (typeof worker.killPoint === "number" && worker.killPoint-- === 0) killWorker();
-      return reservations;
-    };
+    if (this.variant !== "plain") urls.push(await startMockProducer(this.context, (request) => respond(true, request)));
     const client = this.cluster.createClient({ urls });
-    const wallet = await this.cluster.createWallet(this.account, client, { store, firstNonce: this.#getFirstNonce() });
-    const worker: Worker = { store, client, wallet, isKilled: false, failoverCommitCount: 0 };
+    const worker: Worker = { client, wallet: await this.cluster.createWallet(this.account, client), isKilled: false };
     return worker;
   }
 
-  /** A restore in place keeps `instanceId`. With `detectsRestores`, one under running workers changes it. */
-  async #restoreStore(store: MemoryStore, areWorkersRunning: boolean): Promise<void> {
-    store.restoreBackup(this.#drawItem(this.#backups.slice(-2)));
-    for (const [index, worker] of this.#workers.entries()) {
-      if (worker.store.tables !== store.tables) continue;
-      if (!areWorkersRunning) this.#workers[index] = await this.#startWorker(store.tables);
-      else if (this.detectsRestores) worker.store.instanceId = `restore-${this.#drawCount}`;
-    }
+  async #forwardRequest(isSecondUrl: boolean, request: MockRequest): Promise<unknown> {
+    const isPruned = (height: number) => height <= this.#prunedHeight && !(isSecondUrl && this.#hasArchive);
+    const resetPoint =
+      this.variant === "pruning and resets" ? hashText(`${this.seed}/reset/${this.#requestCount++}`) % 8 : -1;
+    assert.notEqual(resetPoint, 0, "reset before the request");
+    const response = await forwardAvailableReceipts(request, this.cluster.listUrls()[0], isPruned);
+    assert.notEqual(resetPoint, 1, "reset after the request");
+    if (this.variant !== "replays") return response;
+    const key = `${request.path.split("?")[0]} ${request.body.match(/"id":"\w+"/g)?.join()}`;
+    if (!this.#earlierResponses.has(key)) this.#earlierResponses.set(key, response);
+    return isSecondUrl ? this.#earlierResponses.get(key) : response;
   }
 
-  async #payObligations(worker: Worker, obligations: Obligation[]): Promise<void> {
-    const payObligation = async ({ request, isAtomic, reportedNonces }: Obligation) => {
-      const { idempotencyKey, reference, ...leg } = request;
-      try {
-        const outcome = await (isAtomic
-          ? worker.wallet.payAtomically({ idempotencyKey, reference, legs: [{ ...leg, sender: this.account }] })
-          : worker.wallet.pay(request));
-        this.log.push(`  ${idempotencyKey}: nonce ${outcome.transaction.nonce}`);
-        assert.equal(getHiddenId(outcome.transaction), request.minorUnits);
-        reportedNonces.add(outcome.transaction.nonce);
-      } catch (error) {
-        if (!(error instanceof LedgerError)) throw error;
-        this.log.push(`  ${idempotencyKey}: ${error.code}`);
-        if (error instanceof UnresolvedError && worker.isKilled) return;
-        if (error instanceof UnresolvedError && error.code === "pruned" && !this.#hasArchive) return;
-        if (error.code !== "possible_duplicate" || reference === undefined) throw error;
-      }
+  /** Pays a new obligation under its key, as the command does. */
+  async #payWithOtherProgram(): Promise<void> {
+    const { idempotencyKey, minorUnits, reference, ...fields } = this.#createObligation(false).request;
+    const defaultReference = this.#drawItem([deriveReference(idempotencyKey), encodeReference("")]);
+    const operation: Operation = {
+      kind: "transfer",
+      ...fields,
+      amount: String(minorUnits),
+      reference: reference === undefined ? defaultReference : encodeReference(reference),
+      currency: "USD",
     };
-    await Promise.all(obligations.map(payObligation));
+    await this.cluster.sendTransactions(this.account, [{ idempotencyKey, operation }]);
   }
 
-  /** Pays a new obligation, with the lowest unused nonce or one of the payout range, or cancels that nonce. */
-  async #sendWithoutStore(isPayment: boolean): Promise<void> {
-    const { nextNonce } = await this.cluster.createClient().getAccount(this.account);
-    const isPayout = this.#drawInteger(2) === 0 || nextNonce < this.#getFirstNonce();
-    const nonce = isPayout ? 2n ** 63n + 2n ** 32n + BigInt(this.#drawCount) : nextNonce;
-    const { request } = this.#createObligation(false);
-    const isDefaultReference = this.hasHistoryFaults && this.#drawInteger(2) === 0;
-    request.reference = isDefaultReference ? undefined : request.idempotencyKey;
-    const transfer = {
-      kind: "transfer" as const,
-      recipient: request.recipient,
-      amount: String(request.minorUnits),
-      reference: isDefaultReference ? deriveReference(request.idempotencyKey) : encodeReference(request.idempotencyKey),
-    };
-    const operation = isPayment ? transfer : { kind: "cancel_nonces" as const, last_nonce: String(nonce) };
-    await this.cluster.sendTransactions(this.account, [{ nonce, operation }]);
-  }
-
-  /** Exactly one execution also shows that no obligation was refused without cause. */
   async #checkLedger(): Promise<void> {
     const client = this.cluster.createClient({ urls: this.cluster.listUrls().slice(0, 1) });
-    const nonces = new Map<bigint | undefined, string[]>();
-    for await (const outcome of client.streamOutcomes({ account: this.account, follow: false, verify: false })) {
-      nonces.set(getHiddenId(outcome), [...(nonces.get(getHiddenId(outcome)) ?? []), String(outcome.nonce)]);
-    }
-    for (const { request, reportedNonces } of this.#obligations) {
-      const executed = nonces.get(request.minorUnits) ?? [];
-      assert.equal(executed.length, 1, `${request.idempotencyKey} executed with the nonces [${executed.join(", ")}]`);
-      for (const nonce of reportedNonces) assert.equal(nonce, executed[0]);
+    const entries = await readStream(client, { account: this.account, verify: false });
+    for (const { request, reports, extraAttemptCountMax, mayBeCancelled } of this.#obligations) {
+      const id = derivePaymentId(client.chainId, this.account, request.idempotencyKey);
+      const attempts = entries.filter((entry) => getHiddenId(entry) === request.minorUnits || entry.payment?.id === id);
+      const history = attempts.map((entry) => `${entry.outcome} ${formatPosition(entry)}`);
+      const message = `${request.idempotencyKey} has the outcomes [${history.join(", ")}]`;
+      assert.ok(attempts.length >= 1 && attempts.length <= 1 + extraAttemptCountMax, message);
+      // Only the last attempt may have paid or been cancelled.
+      for (const { outcome } of attempts.slice(0, -1)) assert.match(outcome, /^(unknown_recipient|aborted)$/, message);
+      const lastOutcome = attempts.at(-1)?.outcome;
+      if (lastOutcome === "cancelled") assert.ok(mayBeCancelled, message);
+      else if (request.recipient === recipient && extraAttemptCountMax === 0)
+        assert.equal(lastOutcome, "applied", message);
+      for (const report of reports) assert.ok(history.includes(report), `${message}, but a call reported ${report}`);
     }
   }
 
@@ -240,27 +248,31 @@ class Scenario {
     const hiddenId = this.#obligations.length + 1;
     const request = {
       idempotencyKey: `invoice-${hiddenId}`,
-      recipient: this.#drawInteger(6) === 0 ? unknownRecipient : recipient,
+      recipient: this.#drawInteger(3) === 0 ? unknownRecipient : recipient,
       minorUnits: BigInt(hiddenId),
       reference: this.#drawItem([undefined, undefined, "rent"]),
     };
-    const obligation = { request, isAtomic, reportedNonces: new Set<string>() };
+    const flags = { reportedAttempt: -1, extraAttemptCountMax: 0, mayBeCorrected: false, mayBeCancelled: false };
+    const obligation = { request, isAtomic, reports: new Set<string>(), ...flags };
     this.#obligations.push(obligation);
     return obligation;
   }
 
+  #drawRecentObligations(): Obligation[] {
+    return this.#obligations.slice(-6).filter(() => this.#drawInteger(2) === 0);
+  }
+
   /** Returns some recent obligations and two new ones. */
   #drawObligations(): Obligation[] {
-    const repeated = this.#obligations.slice(-6).filter(() => this.#drawInteger(2) === 0);
-    return [...repeated.reverse(), this.#createObligation(false), this.#createObligation(this.#drawInteger(3) === 0)];
+    const repeated = this.#drawRecentObligations().reverse();
+    return [...repeated, this.#createObligation(false), this.#createObligation(this.#drawInteger(3) === 0)];
   }
 
-  async #fetchHeight(): Promise<number> {
-    return (await this.cluster.createClient({ urls: this.cluster.listUrls().slice(0, 1) }).getAccount(0)).height;
-  }
-
-  #getFirstNonce(): bigint {
-    return this.seed % 4 === 0 ? 1000n : 0n;
+  /** Returns some recent obligations, to which each worker may then add an attempt. */
+  #selectForAttempts(): Obligation[] {
+    const obligations = this.#drawRecentObligations();
+    for (const obligation of obligations) obligation.extraAttemptCountMax += this.#workers.length;
+    return obligations;
   }
 
   #drawInteger(end: number): number {
@@ -276,26 +288,22 @@ function hashText(text: string): number {
   return createHash("sha256").update(text).digest().readUInt32LE();
 }
 
-function getHiddenId({ operation }: Pick<FinalOutcome["transaction"], "operation">): bigint | undefined {
+function getHiddenId({ operation }: { operation: Operation }): bigint | undefined {
   if (operation.kind === "transfer") return BigInt(operation.amount);
   return operation.kind === "atomic_transfer" ? BigInt(operation.legs[0]?.amount ?? 0) : undefined;
 }
 
-void describe("each obligation executes exactly once", { concurrency: 6 }, () => {
+void describe("each obligation executes exactly once", { concurrency: 12 }, () => {
   const cluster = new Cluster();
   before(() => cluster.start());
   after(() => cluster.stop());
 
-  const variants = [
-    ["", false, true],
-    [", with pruning, resets and failovers", true, true],
-    [", with pruning, resets and unreported failovers", true, false],
-  ] as const;
+  const variants: Variant[] = ["plain", "pruning and resets", "replays"];
   for (let seed = firstSeed; seed <= lastSeed; seed++) {
-    for (const [index, [description, hasHistoryFaults, detectsRestores]] of variants.entries()) {
-      test(`seed ${seed}${description}`, async (context) => {
+    for (const [index, variant] of variants.entries()) {
+      test(`seed ${seed}, ${variant}`, async (context) => {
         const account = 10 + variants.length * (seed - firstSeed) + index;
-        const scenario = new Scenario(cluster, context, account, seed, hasHistoryFaults, detectsRestores);
+        const scenario = new Scenario(cluster, context, account, seed, variant);
         await scenario.runSteps().catch((error: unknown) => {
           context.diagnostic(scenario.log.join("\n"));
           throw error;

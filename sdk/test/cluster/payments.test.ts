@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import {
   createSigner,
   deriveReference,
-  FileStore,
+  derivePaymentId,
   formatAddress,
   getSigningMessage,
   readDevelopmentKey,
@@ -24,8 +24,9 @@ import {
   packageDirectory,
   proofledgerPath,
   runProgram,
-  waitUntil,
 } from "../support/cluster.js";
+import { startMockProducer } from "../support/mock-producer.js";
+import { assertPaidTotal, listPositions, listRowCodes } from "../support/wallets.js";
 
 // Each test has its own accounts.
 void describe("payments on a real cluster", { concurrency: true }, () => {
@@ -52,7 +53,6 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
       assert.equal(stdout, "applied\n");
     }
     const client = cluster.createClient();
-    await waitUntil(async () => (await client.getAccount(1)).nextNonce > 0n);
     const { balance, pendingBalance } = await client.getAccount(1);
     assert.deepEqual([balance, pendingBalance], ["999987.50", "999987.50"]);
   });
@@ -70,6 +70,7 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
       recipient: 11,
       amount: "5",
       reference: "494e562037".padEnd(32, "0"),
+      currency: "USD",
     });
     const path = join(cluster.rootDirectory, "receipt.json");
     writeFileSync(path, JSON.stringify(payment.receipt));
@@ -82,16 +83,19 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
   test("a key pays once, and is refused with other fields", async () => {
     const request = { idempotencyKey: "a", recipient: 21, amount: "1" };
     const wallet = await cluster.createWallet(20);
-    assert.equal(await wallet.getStatus("a"), undefined);
+    assert.deepEqual(await wallet.getStatus("a"), { status: "unknown" });
     const results = await Promise.all([wallet.pay(request), wallet.pay(request)]);
     results.push(await (await cluster.createWallet(20)).pay(request));
     assert.equal(new Set(results.map(({ height, index }) => `${height}-${index}`)).size, 1);
     await assert.rejects(wallet.pay({ ...request, amount: "2" }), { code: "idempotency_conflict" });
-    await assert.rejects(wallet.payBatch([...createPayments(1, 21), { ...request, recipient: 22 }]), {
+    await assert.rejects(wallet.pay({ ...request, reference: "other" }), { code: "idempotency_conflict" });
+    await assert.rejects(wallet.rotateKey({ idempotencyKey: "a", newKey: createSigner(randomBytes(32)).publicKey }), {
       code: "idempotency_conflict",
     });
-    assert.equal((await wallet.getAccount()).balance, "999999.00");
-    assert.equal((await wallet.getStatus("a"))?.status, "final");
+    const rows = await wallet.payBatch([{ ...request, recipient: 22 }, ...createPayments(1, 21)]);
+    assert.deepEqual([rows[0]?.status, listRowCodes(rows)], ["refused", ["idempotency_conflict", "applied"]]);
+    assert.equal((await wallet.getAccount()).balance, "999998.99");
+    assert.equal((await wallet.getStatus("a")).status, "final");
   });
 
   test("a batch has a result for each row, and an invalid one pays nothing", async () => {
@@ -107,7 +111,7 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
       /request 3002: amount/,
     );
     await assert.rejects(wallet.payBatch([...requests, ...failing]), /request 3002: idempotencyKey is repeated/);
-    assert.equal(await wallet.getStatus("excessive"), undefined);
+    assert.deepEqual(await wallet.getStatus("excessive"), { status: "unknown" });
     for (let run = 0; run < 2; run++) {
       const outcomes = (await wallet.payBatch(requests)).map((row) =>
         row.status === "final" ? row.outcome : row.error,
@@ -115,12 +119,14 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
       assert.deepEqual(outcomes, ["insufficient_funds", "unknown_recipient", ...Array<string>(3000).fill("applied")]);
     }
     assert.equal((await client.getAccount(31)).balanceMinorUnits, openingBalance + 3000n);
-    const statuses = await client.getStatuses(
-      Array.from({ length: 3003 }, (_, nonce) => ({ sender: 30, nonce: BigInt(nonce) })),
-    );
+    const statuses = await client.getStatuses([
+      ...requests.map(({ idempotencyKey }) => ({ sender: 30, idempotencyKey })),
+      { sender: 30, nonce: 0n },
+      { sender: 31, idempotencyKey: "payment-0" },
+    ]);
     assert.deepEqual(
       statuses.map(({ status }) => status),
-      [...Array<string>(3002).fill("final"), "unknown"],
+      [...Array<string>(3002).fill("final"), "unknown", "unknown"],
     );
   });
 
@@ -134,26 +140,30 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
       currency: "USD",
     });
     assert.equal(account, 1000);
+    const opening = { idempotencyKey: "open", ownerKey: firstSigner.publicKey, currency: "USD" };
+    assert.equal((await (await cluster.createWallet(0)).openAccount(opening)).openedAccount, account);
+    await assert.rejects(registrar.openAccount({ ...opening, ownerKey: secondSigner.publicKey }), {
+      code: "idempotency_conflict",
+    });
     await registrar.pay({ idempotencyKey: "fund", recipient: account, amount: "10" });
-    const oldWallet = client.createWallet({ account, signer: firstSigner, store: cluster.store });
+    const oldWallet = client.createWallet({ account, signer: firstSigner });
     await oldWallet.rotateKey({ idempotencyKey: "rotate", newKey: secondSigner.publicKey });
     const request = { idempotencyKey: "spend", recipient: 41, amount: "4" };
     await assert.rejects(oldWallet.pay(request), { name: "UnresolvedError", code: "wrong_key" });
-    await client.createWallet({ account, signer: secondSigner, store: cluster.store }).pay(request);
+    await client.createWallet({ account, signer: secondSigner }).pay(request);
+    assert.equal((await oldWallet.pay(request)).outcome, "applied");
     assert.equal((await client.getAccount(account)).balance, "6.00");
     await assert.rejects(client.getAccount(5000), { code: "unknown_account" });
   });
 
-  test("an external signer is called after the nonce is stored, and its failure is retried", async () => {
+  test("an external signer can check the message and the id, and its failure is retried", async () => {
     const client = cluster.createClient();
     const key = await readDevelopmentKey(cluster.walletSeedPath, 50);
     let isAvailable = false;
     const signer: Signer = {
       publicKey: key.publicKey,
       async sign(message, transaction) {
-        if (transaction.operation.kind === "cancel_nonces") return key.sign(message, transaction);
-        const [reservation] = await cluster.store.findReservations(`${client.chainId}/50`, ["a"]);
-        assert.equal(String(reservation?.nonce), transaction.nonce);
+        assert.deepEqual(transaction.payment, { id: derivePaymentId(client.chainId, 50, "a"), attempt: 0 });
         assert.deepEqual(message, getSigningMessage(client.chainId, transaction));
         await sleep(5);
         if (!isAvailable) throw new Error("the module is offline");
@@ -164,20 +174,95 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
     const request = { idempotencyKey: "a", recipient: 51, amount: "1" };
     await assert.rejects(wallet.pay(request), { code: "signer_failed", message: /the module is offline/ });
     isAvailable = true;
-    assert.equal((await wallet.pay(request)).transaction.nonce, "0");
+    assert.equal((await wallet.pay(request)).outcome, "applied");
   });
 
-  test("a payment moves to a new nonce after a receipt shows that another store used its own", async () => {
-    const wallet = await cluster.createWallet(60);
-    await wallet.pay({ idempotencyKey: "a", recipient: 61, amount: "1" });
-    const directory = join(cluster.rootDirectory, "other-store");
-    mkdirSync(directory);
-    await (
-      await cluster.createWallet(60, undefined, { store: new FileStore(directory) })
-    ).payBatch(createPayments(3, 61));
-    const payment = await wallet.pay({ idempotencyKey: "b", recipient: 61, minorUnits: 1n });
-    assert.equal(payment.transaction.nonce, "131072");
-    assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 104n);
+  test("a first payment is one transaction, whatever the wallet's history", async (context) => {
+    await (await cluster.createWallet(60)).payBatch(createPayments(100, 61));
+    const paths: string[] = [];
+    const url = await startMockProducer(context, ({ path, transactions, forward }) => {
+      paths.push(`${path.split("?")[0]} ${transactions.length}`);
+      return forward(cluster.listUrls()[0]);
+    });
+    const wallet = await cluster.createWallet(60, cluster.createClient({ urls: [url], attemptTimeoutMs: 30_000 }));
+    await wallet.pay({ idempotencyKey: "a", recipient: 61, minorUnits: 1n, reference: "rent" });
+    assert.deepEqual([...new Set(paths)], ["/v1/registry 0", "/v1/accounts/60 0", "/v1/transactions/batch 1"]);
+  });
+
+  test("workers that race one batch in opposite orders get the same outcomes, and equal requests with other keys pay", async () => {
+    const payments = createPayments(500, 101).map((payment) => ({ ...payment, reference: "rent" }));
+    const [forward, backward] = await Promise.all(
+      [payments, [...payments].reverse()].map(async (rows) =>
+        listPositions(await (await cluster.createWallet(100)).payBatch(rows)),
+      ),
+    );
+    assert.deepEqual(forward, backward?.reverse());
+    await assertPaidTotal(await cluster.createWallet(100), 500n);
+  });
+
+  test("a repeated rotation does not reinstate a retired key, and a new one does", async () => {
+    const [retired, current] = [createSigner(randomBytes(32)), createSigner(randomBytes(32))];
+    const createWallet = (signer: Signer) => cluster.createWallet(120, undefined, { signer });
+    const request = { idempotencyKey: "first", newKey: retired.publicKey };
+    const { transaction } = await (await cluster.createWallet(120)).rotateKey(request);
+    await (await createWallet(retired)).rotateKey({ idempotencyKey: "second", newKey: current.publicKey });
+    const wallet = await createWallet(current);
+    for (const repeating of [wallet, await cluster.createWallet(120)])
+      assert.deepEqual((await repeating.rotateKey(request)).transaction, transaction);
+    assert.equal((await wallet.getAccount()).publicKey, Buffer.from(current.publicKey).toString("hex"));
+    await wallet.rotateKey({ ...request, idempotencyKey: "third" });
+    assert.equal((await wallet.getAccount()).publicKey, Buffer.from(retired.publicKey).toString("hex"));
+  });
+
+  test("a request object that the caller reuses is read at the call", async () => {
+    const wallet = await cluster.createWallet(130);
+    const request = { idempotencyKey: "", recipient: 131, minorUnits: 0n };
+    const leg = { sender: 130, recipient: 131, amount: "" };
+    const exchange = { idempotencyKey: "", legs: [leg] };
+    const calls = [1, 2].flatMap((index) => [
+      wallet.pay(Object.assign(request, { idempotencyKey: `single-${index}`, minorUnits: BigInt(index) })),
+      wallet.payBatch([Object.assign(request, { idempotencyKey: `row-${index}`, minorUnits: BigInt(10 * index) })]),
+      wallet.payAtomically(
+        Object.assign(exchange, {
+          idempotencyKey: `exchange-${index}`,
+          legs: [Object.assign(leg, { amount: String(index) })],
+        }),
+      ),
+    ]);
+    await Promise.all(calls);
+    await assertPaidTotal(wallet, 333n);
+  });
+
+  test("a key is one payment in the SDK and in the transfer command, with each form of reference", async () => {
+    const wallet = await cluster.createWallet(140);
+    const references = [undefined, "INV 7", "Überweisung für Januar 2027", "123e4567-e89b-12d3-a456-426614174000"];
+    for (const [index, reference] of references.entries()) {
+      const runTransfer = (key: string) =>
+        cluster.runCommand(
+          "transfer",
+          "--from=140",
+          "--to=141",
+          "--amount=0.01",
+          `--idempotency-key=${key}`,
+          ...(reference === undefined ? [] : [`--reference=${reference}`]),
+        );
+      const sendPayment = (idempotencyKey: string) =>
+        wallet.pay({ idempotencyKey, recipient: 141, minorUnits: 1n, reference });
+      assert.equal((await runTransfer(`command-${index}`)).height, (await sendPayment(`command-${index}`)).height);
+      assert.equal((await sendPayment(`sdk-${index}`)).height, (await runTransfer(`sdk-${index}`)).height);
+    }
+    await assertPaidTotal(wallet, BigInt(2 * references.length));
+  });
+
+  test("keys are compared as text, except for the letter case of a trailing UUID", async () => {
+    const uuid = "01926f3a-7b2c-7d4e-8f10-1a2b3c4d5e6f";
+    const createRequests = (...keys: string[]) =>
+      keys.map((idempotencyKey) => ({ idempotencyKey, recipient: 111, minorUnits: 1n }));
+    const wallet = await cluster.createWallet(110);
+    await assert.rejects(wallet.payBatch(createRequests(uuid, uuid.toUpperCase())), /idempotencyKey is repeated/);
+    await wallet.payBatch(createRequests("INV-1", "INV-01", "inv-1", "\ufffd", "𝄞".repeat(255), uuid));
+    await wallet.payBatch(createRequests(uuid.toUpperCase()));
+    await assertPaidTotal(wallet, 6n);
   });
 
   test("statements are paged, and the stream resumes at another producer", async () => {
@@ -218,8 +303,7 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
 
   test("a recipient's token suffices to stream and verify its credits", async () => {
     const payment = await (await cluster.createWallet(90)).pay({ idempotencyKey: "a", recipient: 91, amount: "1" });
-    const client = cluster.createClient({ token: await cluster.issueToken("91") });
-    await waitUntil(() => client.getAccount(91).then(Boolean, () => false));
+    const client = await cluster.createScopedClient(91);
     for (const verify of [true, false]) {
       const { value } = (await client.streamOutcomes({ account: 91, verify }).next()) as {
         value: StreamedOutcome;

@@ -5,8 +5,6 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster, createPayments } from "../support/cluster.js";
-import { startMockProducer } from "../support/mock-producer.js";
-import { listNonces } from "../support/wallets.js";
 
 const rowCount = 4096;
 /** The rows take about 15 s at this rate, and one request of 2,048 rows longer than `attemptTimeoutMs`. */
@@ -69,22 +67,5 @@ void describe("a wallet behind a slow uplink", { concurrency: true }, () => {
   test("pays one large batch", async (context) => {
     const finalCount = await countFinalRows(context, 11, rowCount);
     assert.equal(finalCount, rowCount);
-  });
-
-  test("does not upload the final rows of a repeated batch", async (context) => {
-    const requests = [
-      ...createPayments(20, 1),
-      { idempotencyKey: "a", recipient: 1, minorUnits: 1n, reference: "rent" },
-    ];
-    const nonces = listNonces(await (await cluster.createWallet(12)).payBatch(requests));
-    let submittedCount = 0;
-    const url = await startMockProducer(context, ({ transactions, forward }) => {
-      submittedCount += transactions.length;
-      return forward(cluster.listUrls()[0]);
-    });
-    await cluster.waitForProducers();
-    const wallet = await cluster.createWallet(12, cluster.createClient({ urls: [url] }));
-    assert.deepEqual(listNonces(await wallet.payBatch(requests)), nonces);
-    assert.equal(submittedCount, 0);
   });
 });

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
-import { tmpdir } from "node:os";
+import { tmpdir, userInfo } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -12,13 +13,16 @@ import { promisify } from "node:util";
 import {
   Client,
   type ClientOptions,
-  FileStore,
+  derivePaymentId,
   getSigningMessage,
   type Operation,
+  type Transaction,
+  type UnsignedTransaction,
   readDevelopmentKey,
   type Wallet,
   type WalletOptions,
 } from "../../src/index.js";
+import type { BatchResponse } from "../../src/transport/responses.js";
 
 export const runProgram = promisify(execFile);
 export const packageDirectory = fileURLToPath(new URL("../../..", import.meta.url));
@@ -29,6 +33,7 @@ export const openingBalance = 100_000_000n;
 /** Long enough for two busy cores. */
 export const testTimeoutMs = 300_000;
 const portBlockSize = 64;
+const fillerAccount = 999;
 
 export interface ClusterNode {
   name: string;
@@ -36,6 +41,15 @@ export interface ClusterNode {
   pid: number;
   url: string;
   data_directory: string;
+}
+
+/** It has one of `nonce`, `idempotencyKey` and `id`. */
+export interface TransactionRow {
+  nonce?: bigint;
+  idempotencyKey?: string;
+  id?: string;
+  operation: Operation;
+  isFormat1?: boolean;
 }
 
 export function createTemporaryDirectory(): string {
@@ -56,14 +70,13 @@ export class Cluster {
   readonly directory = join(this.rootDirectory, "ledger");
   readonly genesisPath = join(this.directory, "genesis.json");
   readonly walletSeedPath = join(this.directory, "wallet-seed.key");
-  readonly storeDirectory = join(this.rootDirectory, "payments");
-  readonly store = new FileStore(this.storeDirectory);
   /** Listens on the unused last port of the block, so that no new cluster takes it while all nodes are stopped. */
   readonly #portReservation = createServer().unref();
 
   async start(...options: string[]): Promise<void> {
     const counts = ["--producers", "4", "--provers", "4", "--validators", "4", "--wallets", "1000"];
-    await this.runCommand("cluster", "up", ...counts, ...options);
+    const mode = options.includes("--account-mode") ? [] : ["--account-mode", "ids"];
+    await this.runCommand("cluster", "up", ...counts, ...mode, ...options);
     if (this.#portReservation.listening) return;
     const { base_port: basePort } = JSON.parse(this.readFile("deployment.json")) as { base_port: number };
     this.#portReservation.listen(basePort + portBlockSize - 1, "127.0.0.1");
@@ -76,8 +89,15 @@ export class Cluster {
   async stop(): Promise<void> {
     await this.runCommand("cluster", "down");
     this.#portReservation.close();
-    await this.store.close();
+    this.removeStartIdCopies();
     rmSync(this.rootDirectory, { recursive: true });
+  }
+
+  /** Validators keep these in the user's home directory; see docs/consensus.md. */
+  removeStartIdCopies(): void {
+    const { chain_id: chainId } = JSON.parse(this.readFile("deployment.json")) as { chain_id: string };
+    assert.match(chainId, /^[0-9a-f]{64}$/);
+    rmSync(join(userInfo().homedir, ".local/state/proofledger/start-ids", chainId), { recursive: true, force: true });
   }
 
   async runCommand(...commandArguments: string[]): Promise<Record<string, unknown>> {
@@ -97,8 +117,8 @@ export class Cluster {
   /** Loses each block since `createBackups`. */
   async restoreBackups(): Promise<void> {
     await this.runCommand("cluster", "down");
-    for (const { data_directory } of [...this.listNodes("producer"), ...this.listNodes("validator")])
-      rmSync(data_directory, { recursive: true });
+    for (const { data_directory } of ["producer", "validator", "prover"].flatMap((role) => this.listNodes(role)))
+      rmSync(data_directory, { recursive: true, force: true });
     for (const { name } of this.listNodes("producer"))
       await this.runCommand("restore", this.#getBackupPath(name), "--node", name);
     await this.runCommand("cluster", "up", "--no-wait");
@@ -143,43 +163,86 @@ export class Cluster {
     options: Partial<WalletOptions> = {},
   ): Promise<Wallet> {
     const signer = await readDevelopmentKey(this.walletSeedPath, account);
-    return client.createWallet({ account, signer, store: this.store, ...options });
+    return client.createWallet({ account, signer, ...options });
   }
 
-  /** Sends as a program without a store does. Returns each final status, which is "conflict" for a used nonce. */
-  async sendTransactions(
-    sender: number,
-    rows: { nonce: bigint; operation: Operation; expiryHeight?: number | bigint }[],
-  ): Promise<string[]> {
-    const signer = await readDevelopmentKey(this.walletSeedPath, sender);
-    const { chainId } = this.createClient();
-    const public_key = Buffer.from(signer.publicKey).toString("hex");
-    const transactions = await Promise.all(
-      rows.map(async ({ nonce, operation, expiryHeight = 1_000_000 }) => {
-        const transaction = {
-          sender,
-          nonce: String(nonce),
-          expiry_height: String(expiryHeight),
-          operation,
-          public_key,
-        };
-        const signature = await signer.sign(getSigningMessage(chainId, transaction), transaction);
-        return { ...transaction, signature: Buffer.from(signature).toString("hex") };
-      }),
-    );
-    let statuses: string[] = [];
+  /** Returns once every producer accepts the token. */
+  async createScopedClient(
+    account: number,
+    tokenOptions: string[] = [],
+    options: Partial<ClientOptions> = {},
+  ): Promise<Client> {
+    const token = await this.issueToken(String(account), ...tokenOptions);
+    for (const url of this.listUrls()) {
+      const headers = { authorization: `Bearer ${token}` };
+      await waitUntil(async () => (await fetch(`${url}/v1/registry`, { headers })).ok);
+    }
+    return this.createClient({ token, ...options });
+  }
+
+  async createCosigner(account: number, idempotencyKey: string) {
+    return { account, idempotencyKey, signer: await readDevelopmentKey(this.walletSeedPath, account) };
+  }
+
+  signalNodes(role: string, signal: NodeJS.Signals): void {
+    for (const { pid } of this.listNodes(role)) process.kill(pid, signal);
+  }
+
+  /** Returns the JSON of the first producer's first successful response. With a `body`, the method is POST. */
+  async fetchJson<Json>(path: string, body?: object): Promise<Json> {
+    let json: unknown;
     await waitUntil(async () => {
-      const response = await fetch(`${this.listUrls()[0]}/v1/transactions/batch?wait=final`, {
+      const options = body && {
         method: "POST",
+        body: JSON.stringify(body),
         headers: { "content-type": "application/json" },
-        body: JSON.stringify({ transactions }),
-      });
-      const body = await response.text();
-      assert.notEqual(Math.floor(response.status / 100), 4, body);
-      statuses = (JSON.parse(body) as { results?: { status: string }[] }).results?.map(({ status }) => status) ?? [];
-      return statuses.length > 0 && statuses.every((status) => status === "final" || status === "conflict");
+      };
+      const response = await fetch(this.listUrls()[0] + path, options);
+      json = await response.json();
+      assert.notEqual(Math.floor(response.status / 100), 4, JSON.stringify(json));
+      return response.ok;
     });
-    return statuses;
+    return json as Json;
+  }
+
+  /** Signs and sends as another program does. Returns each final status, which is "conflict" for a used nonce or key. */
+  async sendTransactions(sender: number, rows: TransactionRow[]): Promise<string[]> {
+    const signer = await readDevelopmentKey(this.walletSeedPath, sender);
+    const client = this.createClient();
+    const generation = (await client.getRegistry()).generations.at(-1)?.number ?? "0";
+    const transactions = rows.map(async ({ nonce, idempotencyKey, id, operation, isFormat1 }) => {
+      const paymentId = idempotencyKey === undefined ? id : derivePaymentId(client.chainId, sender, idempotencyKey);
+      const transaction: UnsignedTransaction = {
+        ...(isFormat1 !== true && { format: 2, generation }),
+        sender,
+        ...(paymentId === undefined ? { nonce: String(nonce) } : { payment: { id: paymentId, attempt: 0 } }),
+        expiry_height: "1000000",
+        operation,
+        public_key: Buffer.from(signer.publicKey).toString("hex"),
+      };
+      const signature = await signer.sign(getSigningMessage(client.chainId, transaction), transaction);
+      return { ...transaction, signature: Buffer.from(signature).toString("hex") };
+    });
+    return this.submitTransactions(await Promise.all(transactions));
+  }
+
+  /** Returns each final status, or the code of a refusal that forbids a repetition. */
+  async submitTransactions(transactions: Transaction[]): Promise<string[]> {
+    let results: BatchResponse["results"] = [];
+    await waitUntil(async () => {
+      ({ results } = await this.fetchJson<BatchResponse>("/v1/transactions/batch?wait=final", { transactions }));
+      return results.every(
+        ({ status, resubmit }) => ["final", "conflict"].includes(status) || (status === "refused" && !resubmit),
+      );
+    });
+    return results.map(({ status, code }) => (status === "refused" ? String(code) : status));
+  }
+
+  /** Returns once the final height exceeds `height`. */
+  async advanceChain(height: number): Promise<void> {
+    const wallet = await this.createWallet(fillerAccount);
+    const sendFiller = () => wallet.pay({ idempotencyKey: randomUUID(), recipient: fillerAccount, minorUnits: 1n });
+    await waitUntil(async () => (await sendFiller()).height > height);
   }
 
   /** Returns once every producer proves a state at least as recent as any did at the call. */

@@ -52,23 +52,53 @@ export function createClaims(request: MockRequest, result: object) {
   return { finalized_height: 1, results: request.transactions.map(() => result), proofs: [] };
 }
 
-/** Forwards to `url`, but refuses with `code` each query for a receipt whose height satisfies `isMissing`. */
-export function startIncompleteProducer(
-  context: TestContext,
-  url: string,
-  code: "pruned" | "unavailable",
-  isMissing: (height: number) => boolean,
-) {
-  return startMockProducer(context, (request) => forwardAvailableReceipts(request, url, code, isMissing));
+export function createProblem(code: "pruned" | "quota_exceeded") {
+  return { status: code === "pruned" ? 410 : 429, code, detail: code, retryable: true };
 }
 
+export function withholdResponse(): Promise<never> {
+  return new Promise(() => undefined);
+}
+
+/** Forwards to `url`, but refuses each request for a receipt whose height satisfies `isPruned`. */
 export async function forwardAvailableReceipts(
   { forward }: MockRequest,
   url: string,
-  code: "pruned" | "unavailable",
-  isMissing: (height: number) => boolean,
+  isPruned: (height: number) => boolean,
 ) {
   const response = await forward<{ results?: { height?: number }[] }>(url);
-  const isRefused = response.results?.some(({ height }) => height !== undefined && isMissing(height));
-  return isRefused ? { status: code === "pruned" ? 410 : 503, code, detail: code, retryable: true } : response;
+  const isRefused = response.results?.some(({ height }) => height !== undefined && isPruned(height));
+  return isRefused ? createProblem("pruned") : response;
+}
+
+export interface Fault {
+  urlCount?: number;
+  /** The default is every request. */
+  isAffected?: (request: MockRequest) => boolean;
+  respond: (request: MockRequest) => unknown;
+  /** Runs before each request of the other URLs. */
+  beforeHonestRequest?: (request: MockRequest) => unknown;
+}
+
+/**
+ * Returns URLs that forward to `realUrl`, except for one that answers each affected request with `respond`. A client starts
+ * at a random URL, so the faulty one is the first that gets such a request.
+ */
+export function startFaultyUrls(context: TestContext, realUrl: string, fault: Fault): Promise<string[]> {
+  const { urlCount = 2, isAffected = () => true } = fault;
+  let faultyIndex: number | undefined;
+  const startProducer = (_: unknown, index: number) =>
+    startMockProducer(context, async (request) => {
+      if (isAffected(request) && (faultyIndex ??= index) === index) return fault.respond(request);
+      if (index !== faultyIndex) await fault.beforeHonestRequest?.(request);
+      return request.forward(realUrl);
+    });
+  return Promise.all(Array.from({ length: urlCount }, startProducer));
+}
+
+/** Returns a hook that resets the connections of the next `count` requests. */
+export function createResets(count: number): () => void {
+  return () => {
+    if (count-- > 0) throw new Error("connection reset");
+  };
 }

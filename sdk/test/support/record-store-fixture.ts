@@ -1,17 +1,25 @@
 // Usage: record-store-fixture.js OLD_SDK/dist/src/index.js > test/fixtures/store-VERSION.json
 // Prints the store that an older SDK leaves after final, failed and interrupted payments.
 
-import { join } from "node:path";
-
-import { open } from "lmdb";
+import { createRequire } from "node:module";
+import { join, resolve } from "node:path";
 
 import type * as Sdk from "../../src/index.js";
 import { Cluster } from "./cluster.js";
 import { chainIdPlaceholder, createFixtureRequests, fixtureAccount, type StoreFixture } from "./store-fixture.js";
 
-const sdk = (await import(process.argv[2] ?? "")) as typeof Sdk;
+interface StoreSdk extends Pick<typeof Sdk, "Client" | "readDevelopmentKey"> {
+  FileStore: new (path: string) => { close(): Promise<void> };
+}
+interface Lmdb {
+  open: (options: object) => { getKeys(): Iterable<string>; get(key: string): string };
+}
+
+const sdkPath = resolve(process.argv[2] ?? "");
+const sdk = (await import(sdkPath)) as StoreSdk;
+const { open } = createRequire(sdkPath)("lmdb") as Lmdb;
 const cluster = new Cluster();
-await cluster.start();
+await cluster.start("--account-mode", "legacy");
 try {
   const path = join(cluster.rootDirectory, "old-store");
   const store = new sdk.FileStore(path);
@@ -25,14 +33,13 @@ try {
       fixture.finalTransactions.push(transaction);
       return key.sign(message, transaction);
     };
-    await client
-      .createWallet({ account: fixtureAccount, signer: { ...key, sign }, store })
-      .payBatch(createFixtureRequests(name));
+    const options = { account: fixtureAccount, signer: { ...key, sign }, store };
+    await client.createWallet(options).payBatch(createFixtureRequests(name));
   }
   await store.close();
-  const database = open<string, string>({ path, encoding: "string" });
+  const database = open({ path, encoding: "string" });
   for (const entryKey of [...database.getKeys()]) {
-    fixture.entries[entryKey.replace(client.chainId, chainIdPlaceholder)] = database.get(entryKey) as string;
+    fixture.entries[entryKey.replace(client.chainId, chainIdPlaceholder)] = database.get(entryKey);
   }
   console.log(JSON.stringify(fixture));
 } finally {

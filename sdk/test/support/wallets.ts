@@ -1,100 +1,72 @@
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 
 import {
+  type BatchRow,
+  type Client,
   encodeReference,
   type LedgerError,
   type Operation,
-  type PaymentStore,
   readDevelopmentKey,
-  type Reservation,
-  type ReservationRequest,
   type Signer,
+  type StreamedOutcome,
+  type StreamOptions,
+  type UnsignedTransaction,
   type Wallet,
 } from "../../src/index.js";
 import { type Cluster, openingBalance } from "./cluster.js";
 
-export interface StoreTables {
-  reservations: Map<string, Reservation>;
-  nextNonces: Map<string, bigint>;
-}
-
-/** A connection to a database. Another object with the same `tables` stands for another process. */
-export class MemoryStore implements PaymentStore {
-  instanceId: string | undefined = "primary";
-  detectsRestores: boolean | undefined = true;
-
-  constructor(readonly tables: StoreTables = { reservations: new Map(), nextNonces: new Map() }) {}
-
-  reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Promise<Reservation[]> {
-    const storedNextNonce = this.tables.nextNonces.get(walletId) ?? 0n;
-    let nextNonce = storedNextNonce > nonceMin ? storedNextNonce : nonceMin;
-    const reservations = requests.map(({ idempotencyKey, operation, consumedNonce }) => {
-      const stored = this.tables.reservations.get(`${walletId} ${idempotencyKey}`);
-      if (stored !== undefined && stored.nonce !== consumedNonce) return stored;
-      const reservation = { operation: stored?.operation ?? operation, nonce: nextNonce++ };
-      this.tables.reservations.set(`${walletId} ${idempotencyKey}`, reservation);
-      return reservation;
-    });
-    this.tables.nextNonces.set(walletId, nextNonce);
-    return Promise.resolve(reservations);
-  }
-
-  findReservations(walletId: string, keys: readonly string[]): Promise<(Reservation | undefined)[]> {
-    return Promise.resolve(keys.map((key) => this.tables.reservations.get(`${walletId} ${key}`)));
-  }
-
-  getNextNonce(walletId: string): Promise<bigint> {
-    return Promise.resolve(this.tables.nextNonces.get(walletId) ?? 0n);
-  }
-
-  createBackup(): StoreTables {
-    return structuredClone(this.tables);
-  }
-
-  restoreBackup(backup: StoreTables): void {
-    Object.assign(this.tables, structuredClone(backup));
-  }
-}
-
-/** Returns a connection with none of the optional properties that report a restore. */
-export function createDefaultStore(tables?: StoreTables): MemoryStore {
-  return Object.assign(new MemoryStore(tables), { instanceId: undefined, detectsRestores: undefined });
-}
+export const unknownRecipient = 999_999;
 
 export async function createHookedSigner(
   cluster: Cluster,
   account: number,
-  beforeTransfer: (nonce: bigint) => unknown,
+  beforeSigning: (transaction: UnsignedTransaction) => unknown,
 ): Promise<Signer> {
   const key = await readDevelopmentKey(cluster.walletSeedPath, account);
   return {
     publicKey: key.publicKey,
     async sign(message, transaction) {
-      if (transaction.operation.kind === "transfer") await beforeTransfer(BigInt(transaction.nonce));
+      await beforeSigning(transaction);
       return key.sign(message, transaction);
     },
   };
 }
 
 /** Pays one minor unit to account 1. */
-export function createTransferOperation(reference: string): Operation {
-  return { kind: "transfer", recipient: 1, amount: "1", reference: encodeReference(reference) };
+export function createTransferOperation(reference: string): Operation & { kind: "transfer" } {
+  return { kind: "transfer", recipient: 1, amount: "1", reference: encodeReference(reference), currency: "USD" };
 }
 
-export function listNonces(rows: Awaited<ReturnType<Wallet["payBatch"]>>): bigint[] {
-  return rows.map((row) => (row.status === "final" ? BigInt(row.transaction.nonce) : assert.fail(row.error)));
+export function formatPosition({ height, index }: { height: number; index: number }): string {
+  return `${height}-${index}`;
 }
 
-/** Returns the outcome of `call`, or the code of its error. */
-export function getResultCode(call: Promise<{ outcome: string }>): Promise<string> {
+export function listPositions(rows: BatchRow[]): string[] {
+  return rows.map((row) => (row.status === "final" ? formatPosition(row) : assert.fail(row.error)));
+}
+
+/** Returns each row's outcome, or the code of its error. */
+export function listRowCodes(rows: BatchRow[]): string[] {
+  return rows.map((row) => (row.status === "final" ? row.outcome : row.error.code));
+}
+
+/** Returns the outcome of `call`, its status if it has none, or the code of its error. */
+export function getResultCode(call: Promise<{ status: string; outcome?: string }>): Promise<string> {
   return call.then(
-    ({ outcome }) => outcome,
+    ({ status, outcome }) => outcome ?? status,
     (error: unknown) => (error as LedgerError).code,
   );
 }
 
-/** A payment of its own makes the wallet's balance at least as recent as every earlier payment. */
+export async function readStream(client: Client, options: StreamOptions): Promise<StreamedOutcome[]> {
+  const outcomes = [];
+  for await (const outcome of client.streamOutcomes({ follow: false, ...options })) outcomes.push(outcome);
+  return outcomes;
+}
+
+/** A payment of its own makes the wallet's balance cover every transaction that a producer has ordered before. */
 export async function assertPaidTotal(wallet: Wallet, expectedMinorUnits: bigint): Promise<void> {
-  await wallet.pay({ idempotencyKey: "barrier", recipient: wallet.accountId, minorUnits: 1n });
+  await wallet.pay({ idempotencyKey: randomUUID(), recipient: wallet.accountId, minorUnits: 1n });
   assert.equal(openingBalance - (await wallet.getAccount()).balanceMinorUnits, expectedMinorUnits);
 }

@@ -4,9 +4,9 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 
-/** Runs worker processes that print "KEY NONCE" lines, and checks that they agree on each key's nonce. */
+/** Runs worker processes that print "KEY POSITION" lines, and checks that they agree on each key's position. */
 export class WorkerGroup {
-  readonly nonces = new Map<string, string>();
+  readonly positions = new Map<string, string>();
 
   constructor(
     private readonly scriptName: string,
@@ -22,9 +22,9 @@ export class WorkerGroup {
     const exit = once(child, "exit");
     let lineCount = 0;
     for await (const line of createInterface(child.stdout)) {
-      const [key = "", nonce = ""] = line.split(" ");
-      assert.equal(nonce, this.nonces.get(key) ?? nonce, `two nonces for ${key}`);
-      this.nonces.set(key, nonce);
+      const [key = "", position = ""] = line.split(" ");
+      assert.equal(position, this.positions.get(key) ?? position, `two positions for ${key}`);
+      this.positions.set(key, position);
       if (++lineCount === killLineCount) child.kill("SIGKILL");
     }
     const [exitCode, signal] = (await exit) as [number | null, string | null];

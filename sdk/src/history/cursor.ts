@@ -1,0 +1,81 @@
+import { LostBlockError } from "../errors.js";
+import { createArgumentError } from "../format/text.js";
+import type { ChainTracker } from "../session/chain-tracker.js";
+import type { QueryScope } from "../transport/query-run.js";
+import { isHistoryUnavailable } from "../transport/retry.js";
+import { findLowestLock } from "../verification/chain-head.js";
+
+export interface Position {
+  height: number;
+  index: number;
+}
+
+/** A position in the ledger, with what a stream knew about the outcomes before it. */
+export interface Cursor extends Position {
+  /** Of the last block that begins before the position. */
+  hashPrefix?: string;
+  /** The number of the generation in which the cursor was made. */
+  generation: string;
+  /** The balance at the position, which lets a resumed stream detect an omitted entry. */
+  account?: { id: number; balance: bigint };
+}
+
+/** Without the account, this is the `resume_cursor` of the HTTP API. */
+const cursorPattern = /^(\d{1,15})-(\d{1,10})(?:-([0-9a-f]{16}))?(?:-g(\d{1,20}))?(?:-a(\d{1,10})-b(\d{1,20}))?$/;
+
+export function parseCursor(text: string): Cursor {
+  const [, height, index, hashPrefix, generation = "0", accountId, balance] = cursorPattern.exec(text) ?? [];
+  if (index === undefined) throw createArgumentError("cursor_invalid", "cursor", text, "the cursor of an outcome");
+  const account = balance === undefined ? undefined : { id: Number(accountId), balance: BigInt(balance) };
+  return { height: Number(height), index: Number(index), hashPrefix, generation, account };
+}
+
+export function formatCursor({ height, index, hashPrefix, generation, account }: Cursor): string {
+  const parts = [
+    height,
+    index,
+    hashPrefix,
+    generation === "0" ? undefined : `g${generation}`,
+    account && `a${account.id}-b${account.balance}`,
+  ];
+  return parts.filter((part) => part !== undefined).join("-");
+}
+
+export function comparePositions(left: Position, right: Position): number {
+  return left.height - right.height || left.index - right.index;
+}
+
+export function getNextPosition({ height, index }: Position): Position {
+  return { height, index: index + 1 };
+}
+
+/** A restore of the cluster can replace the block of `cursor`, and put new outcomes below its position. */
+export async function confirmCursor(tracker: ChainTracker, scope: QueryScope, cursor: Cursor): Promise<void> {
+  const { block: headBlock, generations } = tracker.getHead();
+  const { hashPrefix, generation } = cursor;
+  const height = cursor.index === 0 ? cursor.height - 1 : cursor.height;
+  if (height <= 0) return;
+  const isGenerationLost = generation !== "0" && !generations.some(({ number }) => number === generation);
+  const lockHeight = findLowestLock(generations.filter(({ number }) => BigInt(number) > BigInt(generation)));
+  const isLocked = !isGenerationLost && height <= (lockHeight ?? Infinity);
+  let isConfirmed = isLocked;
+  if (hashPrefix !== undefined && (isLocked || height <= headBlock.height)) {
+    try {
+      isConfirmed = (await tracker.fetchBlock(scope, height)).hash.startsWith(hashPrefix);
+    } catch (error) {
+      if (!isHistoryUnavailable(error)) throw error;
+    }
+  }
+  if (isConfirmed) return;
+  const lastCommonHeight = isLocked || isGenerationLost ? undefined : lockHeight;
+  const advice =
+    lastCommonHeight === undefined
+      ? "an earlier cursor"
+      : `a cursor at or below the last common height ${lastCommonHeight}`;
+  throw new LostBlockError(
+    "cursor_invalid",
+    `the chain does not confirm block ${height} of the cursor, as after a restore of the cluster. The outcomes of lost ` +
+      `blocks are void. Resume from ${advice}, or with fromHeight`,
+    lastCommonHeight,
+  );
+}

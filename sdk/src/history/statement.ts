@@ -1,0 +1,106 @@
+import { LedgerError } from "../errors.js";
+import { type FieldTypes, validateFields } from "../format/fields.js";
+import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
+import type { Session } from "../session/session.js";
+import type { StatementSummary } from "../transport/responses.js";
+import { fetchSummary, RunningBalance } from "./balances.js";
+import type { Position } from "./cursor.js";
+import type { ProvenEntry } from "./outcome-page.js";
+import { PageReader } from "./page-reader.js";
+
+/** Each end is a height or a time. Heights and `fromTime` are inclusive. */
+export interface StatementRange {
+  fromHeight?: number;
+  toHeight?: number;
+  fromTime?: Date | string;
+  /** Exclusive, so a date ends the range before that day. */
+  beforeTime?: Date | string;
+  /** Inclusive: the range ends with this day, such as "2027-01-31", in UTC. */
+  throughDate?: string;
+  /** @deprecated The same as `beforeTime`. */
+  toTime?: Date | string;
+  /** The most entries in a page, from 1 to 10,000. The default is 1,000. */
+  pageSize?: number;
+  /** With false, entries are one producer's claims and have no `receipt`. They must still add up to the balances. */
+  verify?: boolean;
+}
+
+/** Amounts are in minor units. */
+export interface StatementPage extends StatementSummary {
+  account_id: number;
+  currency: string;
+  entries: { entry: ProvenEntry; change: string; balance: string }[];
+  /** Absent on the last page. */
+  next_cursor?: string;
+}
+
+const rangeFields: FieldTypes<StatementRange> = {
+  fromHeight: ["number"],
+  toHeight: ["number"],
+  fromTime: ["object", "string"],
+  beforeTime: ["object", "string"],
+  throughDate: ["string"],
+  toTime: ["object", "string"],
+  pageSize: ["number"],
+  verify: ["boolean"],
+};
+const pageSizeMax = 10_000;
+/** Honest producers disagree if a period closes between their answers. */
+const summaryRoundCount = 2;
+
+export async function* readStatement(
+  session: Session,
+  accountName: AccountName,
+  range: StatementRange,
+): AsyncGenerator<StatementPage> {
+  validateFields("option_invalid", "range", range, rangeFields);
+  const accountId = parseAccountName(accountName);
+  const { pageSize = 1000, verify = true } = range;
+  if (!Number.isInteger(pageSize) || pageSize < 1 || pageSize > pageSizeMax) {
+    throw createArgumentError("option_invalid", "pageSize", pageSize, `an integer from 1 to ${pageSizeMax}`);
+  }
+  const reader = new PageReader(session, { account: accountId, verify, pageSize });
+  const fields = await fetchStatementFields(session, reader, accountId, range);
+  const balance = new RunningBalance(accountId, fields.from_height, BigInt(fields.opening_balance));
+  // A page waits for its successor, so that the last one follows the check of the closing balance.
+  let entries: StatementPage["entries"] = [];
+  let position: Position = { height: Math.max(fields.from_height, 1), index: 0 };
+  while (position.height <= fields.to_height) {
+    const page = await reader.readPage(position, fields.to_height);
+    if (page.entries.length > 0) {
+      if (entries.length > 0)
+        yield { ...fields, entries, next_cursor: `${position.height}-${position.index}-${fields.to_height}` };
+      entries = page.entries.map((entry) => ({
+        entry,
+        change: String(balance.addEntry(entry)),
+        balance: String(balance.minorUnits),
+      }));
+    }
+    position = page.end;
+  }
+  balance.checkClosingBalance(fields.to_height, BigInt(fields.closing_balance));
+  yield { ...fields, entries };
+}
+
+async function fetchStatementFields(session: Session, reader: PageReader, accountId: number, range: StatementRange) {
+  const formatTime = (time?: Date | string) => (time instanceof Date ? time.toISOString() : time);
+  const query = {
+    from_height: range.fromHeight,
+    to_height: range.toHeight,
+    from_time: formatTime(range.fromTime),
+    before_time: formatTime(range.beforeTime),
+    through_date: range.throughDate,
+    // eslint-disable-next-line @typescript-eslint/no-deprecated -- The option is implemented here.
+    to_time: formatTime(range.toTime),
+  };
+  for (let round = 0; round < summaryRoundCount; round++) {
+    const scope = reader.createScope();
+    const account = await session.fetchAccount(scope, accountId, scope.startTimeMs);
+    const summary = await fetchSummary(session, reader.createScope(), account, query);
+    if (summary !== undefined) return { account_id: accountId, currency: account.currency, ...summary };
+  }
+  throw new LedgerError(
+    "answer_unconfirmed",
+    `no two producers agree on the heights and balances of the statement of account ${accountId}. Add another to urls`,
+  );
+}

@@ -1,0 +1,184 @@
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { hasErrorCode, LedgerError } from "../errors.js";
+import { defineResponse } from "../format/codec.js";
+import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
+import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
+import type { Session } from "../session/session.js";
+import { isHistoryUnavailable } from "../transport/retry.js";
+import { getGenerationNumber } from "../verification/chain-head.js";
+import type { FinalAccount } from "../verification/proofs.js";
+import { fetchSummary, RunningBalance } from "./balances.js";
+import {
+  comparePositions,
+  confirmCursor,
+  type Cursor,
+  formatCursor,
+  getNextPosition,
+  parseCursor,
+  type Position,
+} from "./cursor.js";
+import { createStreamQuery, type ProvenEntry } from "./outcome-page.js";
+import { PageReader } from "./page-reader.js";
+
+export interface StreamOptions {
+  /** The `cursor` of the last processed outcome. The default is the start of the chain. */
+  cursor?: string;
+  /** Starts a new stream at this block, instead of `cursor`. */
+  fromHeight?: number;
+  /** Only the outcomes on this account's statement. */
+  account?: AccountName;
+  /** With false, the stream ends at the finalized height instead of waiting for more. */
+  follow?: boolean;
+  /** With false, outcomes are one producer's claims and have no `receipt`. That saves a pairing for each block. */
+  verify?: boolean;
+  /** Ends the stream, at the latest when the current request does. */
+  signal?: AbortSignal;
+}
+
+export interface StreamedOutcome extends ProvenEntry {
+  /** Resumes the stream after this outcome, at any producer. It names the block, and has the balance of `account`. */
+  cursor: string;
+}
+
+const streamFields: FieldTypes<StreamOptions> = {
+  cursor: ["string"],
+  fromHeight: ["number"],
+  account: parsedSeparately,
+  follow: ["boolean"],
+  verify: ["boolean"],
+  signal: ["object"],
+};
+
+const emptyRoundIntervalMs = 500;
+
+export async function* streamOutcomes(session: Session, options: StreamOptions): AsyncGenerator<StreamedOutcome> {
+  validateFields("option_invalid", "options", options, streamFields);
+  const stream = new OutcomeStream(session, options);
+  try {
+    yield* stream.readOutcomes(options.follow ?? true);
+  } catch (error) {
+    if (options.signal?.aborted !== true) throw error;
+  }
+}
+
+/** Reads in rounds. Each ends at a verified recent block, and for an account at the proof of its balance. */
+class OutcomeStream {
+  readonly #accountId: number | undefined;
+  readonly #cursor: Cursor | undefined;
+  readonly #reader: PageReader;
+  #position: Position;
+  /** The account's balance at `#position`, if it is known. */
+  #balance: bigint | undefined;
+
+  constructor(
+    private readonly session: Session,
+    { cursor, fromHeight, account, verify = true, signal }: StreamOptions,
+  ) {
+    if (cursor !== undefined && fromHeight !== undefined)
+      throw new LedgerError("option_invalid", "options has both cursor and fromHeight");
+    if (fromHeight !== undefined && !(Number.isSafeInteger(fromHeight) && fromHeight >= 0)) {
+      throw createArgumentError("option_invalid", "fromHeight", fromHeight, "an integer of at least 0");
+    }
+    this.#accountId = account === undefined ? undefined : parseAccountName(account);
+    this.#cursor = cursor === undefined ? undefined : parseCursor(cursor);
+    const start = this.#cursor ?? { height: fromHeight ?? 1, index: 0 };
+    this.#position = start.height === 0 ? { height: 1, index: 0 } : start;
+    if (this.#cursor?.account?.id === this.#accountId) this.#balance = this.#cursor?.account?.balance;
+    this.#reader = new PageReader(session, {
+      account: this.#accountId,
+      verify,
+      pageSize: verify ? 1000 : 10_000,
+      signal,
+    });
+  }
+
+  async *readOutcomes(follow: boolean): AsyncGenerator<StreamedOutcome> {
+    const { tracker } = this.session;
+    await tracker.fetchHead(this.#reader.createScope());
+    if (this.#cursor !== undefined) await confirmCursor(tracker, this.#reader.createScope(), this.#cursor);
+    let pollStartTimeMs = -Infinity;
+    for (;;) {
+      let hasOutcomes = false;
+      for await (const outcomes of this.#readRound()) {
+        hasOutcomes ||= outcomes.length > 0;
+        yield* outcomes;
+      }
+      if (!follow) return;
+      // A producer can end each poll at once.
+      const delayMs = pollStartTimeMs + emptyRoundIntervalMs - performance.now();
+      if (!hasOutcomes && delayMs > 0) await sleep(delayMs);
+      pollStartTimeMs = this.#reader.createScope().startTimeMs;
+      await this.#pollProducer();
+      await tracker.fetchHead(this.#reader.createScope());
+    }
+  }
+
+  async *#readRound(): AsyncGenerator<StreamedOutcome[]> {
+    const account = await this.#fetchAccount();
+    const lastHeight = account?.height ?? this.session.tracker.getHead().block.height;
+    const start = this.#position;
+    if (start.height <= lastHeight && account !== undefined && this.#balance === undefined) {
+      this.#balance = await this.#fetchOpeningBalance(account);
+      // That balance precedes the block, so its earlier entries are read again, but not yielded.
+      this.#position = { height: start.height, index: 0 };
+    }
+    const balance =
+      this.#balance === undefined
+        ? undefined
+        : new RunningBalance(this.#accountId as number, start.height, this.#balance);
+    while (this.#position.height <= lastHeight) {
+      const { entries, end, hashPrefixes } = await this.#reader.readPage(this.#position, lastHeight);
+      const generation = getGenerationNumber(this.session.tracker.getHead());
+      const outcomes = entries.map((entry) => {
+        balance?.addEntry(entry);
+        const cursor = { ...getNextPosition(entry), hashPrefix: hashPrefixes.get(entry.height), generation };
+        const accountFields = balance && { id: this.#accountId as number, balance: balance.minorUnits };
+        return { ...entry, cursor: formatCursor({ ...cursor, account: accountFields }) };
+      });
+      if (end.height > lastHeight && account !== undefined)
+        balance?.checkClosingBalance(lastHeight, account.balanceMinorUnits);
+      this.#position = end;
+      yield outcomes.filter((outcome) => comparePositions(outcome, start) >= 0);
+    }
+    const isAtProof = comparePositions(this.#position, { height: lastHeight + 1, index: 0 }) === 0;
+    this.#balance = isAtProof && account !== undefined ? account.balanceMinorUnits : balance?.minorUnits;
+  }
+
+  /** Returns undefined without an account, or if it has no proof for this token yet. */
+  async #fetchAccount(): Promise<FinalAccount | undefined> {
+    if (this.#accountId === undefined) return undefined;
+    // The round has just fetched the head.
+    return this.session.fetchAccount(this.#reader.createScope(), this.#accountId, 0).catch((error: unknown) => {
+      if (hasErrorCode(error, "unknown_account", "forbidden")) return undefined;
+      throw error;
+    });
+  }
+
+  /** Without an agreed balance, the first round relies on the two producers' entries alone. */
+  async #fetchOpeningBalance(account: FinalAccount): Promise<bigint | undefined> {
+    const { height } = this.#position;
+    const summary = await fetchSummary(this.session, this.#reader.createScope(), account, {
+      from_height: height,
+      to_height: height,
+    }).catch((error: unknown) => {
+      if (isHistoryUnavailable(error)) return undefined;
+      throw error;
+    });
+    return summary && BigInt(summary.opening_balance);
+  }
+
+  /** Waits until one producer claims a new outcome, for half an attempt at most. The next round does not rely on it. */
+  async #pollProducer(): Promise<void> {
+    const { pool } = this.session;
+    const producer = pool.getProducer();
+    const query = {
+      ...createStreamQuery(this.session, this.#accountId, this.#position),
+      limit: 1,
+      timeout_ms: pool.attemptTimeoutMs >> 1,
+    };
+    await producer.sendRequest({ path: "/v1/outcomes", query, response: defineResponse({}) }).catch(() => {
+      pool.reportFailure(producer);
+    });
+  }
+}

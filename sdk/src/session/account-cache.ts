@@ -1,0 +1,103 @@
+import { hasErrorCode, LedgerError } from "../errors.js";
+import type { AccountMode } from "../format/account.js";
+import { formatAddress } from "../format/text.js";
+import { Deadline } from "../transport/deadline.js";
+import { limitTime } from "../transport/retry.js";
+import { findDecimalCount, getDecimalCount } from "../verification/proofs.js";
+import type { CallScope, Session } from "./session.js";
+
+export interface WalletCurrency {
+  code: string;
+  decimalCount: number;
+}
+
+interface CachedAccount {
+  currency: string;
+  mode: AccountMode;
+}
+
+interface Entry {
+  /** The account is at or above every block that was final at this time. */
+  timeMs: number;
+  account: Promise<CachedAccount>;
+}
+
+const entryCountMax = 10_000;
+/** The start of the process, which every head satisfies. */
+const anyTimeMs = 0;
+
+/** What never changes: an account's currency, and its mode once that is `ids`. Concurrent calls share a query. */
+export class AccountCache {
+  readonly #entries = new Map<number, Entry>();
+  readonly #forbiddenIds = new Set<number>();
+
+  constructor(private readonly session: Session) {}
+
+  async fetchCurrency(scope: CallScope, accountId: number): Promise<WalletCurrency> {
+    const { currency } = await this.#getAccount(scope, accountId, anyTimeMs);
+    return { code: currency, decimalCount: getDecimalCount(this.session.chain, currency) };
+  }
+
+  /** Returns the currency of the first account that exists and that the token may read, or else that of `defaultCode`. */
+  async findFirstCurrency(
+    scope: CallScope,
+    accountIds: number[],
+    defaultCode?: string,
+  ): Promise<WalletCurrency | undefined> {
+    const lookup = this.#findReadableCurrency(scope, accountIds);
+    if (typeof defaultCode !== "string") return lookup;
+    // The ledger checks the signed currency too, so producers that disagree about the accounts must not block the call.
+    const timeoutMs = 2 * this.session.pool.attemptTimeoutMs;
+    const currency = await limitTime(lookup, timeoutMs, () => new Error(`no account within ${timeoutMs} ms`)).catch(
+      () => undefined,
+    );
+    if (currency !== undefined) return currency;
+    const { chain, tracker } = this.session;
+    if (findDecimalCount(chain, defaultCode) === undefined) await tracker.fetchRegistry(scope);
+    const decimalCount = findDecimalCount(chain, defaultCode);
+    return decimalCount === undefined ? undefined : { code: defaultCode, decimalCount };
+  }
+
+  async fetchMode(scope: CallScope, accountId: number): Promise<AccountMode> {
+    const { mode } = await this.#getAccount(scope, accountId, anyTimeMs);
+    return mode === "ids" ? mode : (await this.#getAccount(scope, accountId, scope.startTimeMs)).mode;
+  }
+
+  async #findReadableCurrency(scope: CallScope, accountIds: number[]): Promise<WalletCurrency | undefined> {
+    for (const accountId of accountIds.filter((candidate) => !this.#forbiddenIds.has(candidate))) {
+      try {
+        return await this.fetchCurrency(scope, accountId);
+      } catch (error) {
+        if (!hasErrorCode(error, "forbidden", "unknown_account")) throw error;
+        if (this.#forbiddenIds.size >= entryCountMax) this.#forbiddenIds.clear();
+        if (error.code === "forbidden") this.#forbiddenIds.add(accountId);
+      }
+    }
+    return undefined;
+  }
+
+  #getAccount(scope: CallScope, accountId: number, timeMs: number): Promise<CachedAccount> {
+    const cached = this.#entries.get(accountId);
+    if (cached !== undefined && cached.timeMs >= timeMs) return cached.account;
+    if (this.#entries.size >= entryCountMax) this.#entries.clear();
+    // The query can outlive the call that started it, so it has its own deadline.
+    const queryScope = { ...scope, deadlines: [new Deadline(this.session.timeoutMs), ...scope.deadlines] };
+    const account = this.session.fetchAccount(queryScope, accountId, timeMs);
+    const entry = { timeMs, account: account.then(({ currency, mode }) => ({ currency, mode })) };
+    this.#entries.set(accountId, entry);
+    entry.account.catch(() => {
+      if (this.#entries.get(accountId) === entry) this.#entries.delete(accountId);
+    });
+    return entry.account;
+  }
+}
+
+export function createImportError(accountId: number, mode: AccountMode): LedgerError {
+  const command = `proofledger wallet import --wallet ${formatAddress(accountId)}`;
+  const advice =
+    mode === "importing"
+      ? `its import is unfinished. Run \`${command}\` again`
+      : `it may have paid idempotency keys with an earlier version. Stop that version's workers, and import its store ` +
+        `with \`${command}\`. Only if no earlier key can ever be requested again, pass earlierKeys: "none"`;
+  return new LedgerError("import_required", `account ${accountId} has the mode ${mode}, so ${advice}`);
+}

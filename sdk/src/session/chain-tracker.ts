@@ -1,0 +1,301 @@
+import { LedgerError, LostBlockError, VerificationError } from "../errors.js";
+import { type FinalityProof, finalityProofCodec } from "../format/chain.js";
+import { defineResponse } from "../format/codec.js";
+import { registryProofCodec } from "../format/registry.js";
+import { Batcher } from "../transport/batcher.js";
+import { hedgeDelayMs, type ProducerPool } from "../transport/producer-pool.js";
+import { type Producer, RefusalError } from "../transport/producer.js";
+import type { QueryScope } from "../transport/query-run.js";
+import { handoverPage } from "../transport/responses.js";
+import { isHistoryUnavailable } from "../transport/retry.js";
+import { type ChainHead, FinalBlock, findLowestLock, isCertificateVoid } from "../verification/chain-head.js";
+import type { ChainVerifier, HandoverSource } from "../verification/chain-verifier.js";
+import type { FinalOutcome } from "../verification/proofs.js";
+import { type FinalRegistry, verifyRegistryProof } from "../verification/registry.js";
+
+interface HeadRequest {
+  scope: QueryScope;
+  timeMs: number;
+}
+
+/** One producer's verified registry. */
+interface HeadAnswer extends ChainHead {
+  registry: FinalRegistry;
+  /** The client's block, if that producer has proved another one at its height. */
+  replacedBlock?: FinalBlock;
+}
+
+/** When a transaction was signed, on the clock of `performance.now`, and the head at that time. */
+export interface SigningTime {
+  timeMs: number;
+  block: FinalBlock;
+}
+
+export const hashPrefixLength = 16;
+
+/**
+ * Follows the highest block that the client has verified, the head. A certificate stays valid after a restore has lost its
+ * block, so every proof is checked against the head's generations. The head never moves to another chain: once it is lost,
+ * every call fails with `chain_mismatch`.
+ */
+export class ChainTracker {
+  #head: ChainHead | undefined;
+  #registry: FinalRegistry | undefined;
+  /** The head is at or above every block that was final at this time. */
+  #currentTimeMs = -Infinity;
+  #mismatch: LostBlockError | undefined;
+  readonly #batcher = new Batcher(
+    { batchSizeMax: Infinity, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
+    (requests: HeadRequest[]) => this.#serveRequests(requests),
+  );
+
+  constructor(
+    private readonly chain: ChainVerifier,
+    private readonly pool: ProducerPool,
+  ) {}
+
+  get mismatch(): LostBlockError | undefined {
+    return this.#mismatch;
+  }
+
+  /** Needs an earlier `fetchHead`. */
+  getHead(): ChainHead {
+    if (this.#mismatch !== undefined) throw this.#mismatch;
+    return this.#head as ChainHead;
+  }
+
+  /** Returns the `known_block` parameter, with which a producer on another chain refuses a request. */
+  formatKnownBlock(block = this.getHead().block): string {
+    return `${block.height}-${block.hash.slice(0, hashPrefixLength)}`;
+  }
+
+  /**
+   * Returns a head that is at or above every block that was final at `timeMs`. Unless it has one, it asks two producers,
+   * since one can replay an old or lost state.
+   */
+  async fetchHead(scope: QueryScope, timeMs = performance.now()): Promise<ChainHead> {
+    if (this.#currentTimeMs < timeMs && this.#mismatch === undefined)
+      await this.#batcher.processItem({ scope, timeMs });
+    return this.getHead();
+  }
+
+  async fetchRegistry(scope: QueryScope): Promise<FinalRegistry> {
+    await this.fetchHead(scope, Infinity);
+    return this.#registry as FinalRegistry;
+  }
+
+  /** Throws `unknown_account` if a current registry proof has too few accounts. Needs an earlier `fetchHead`. */
+  async checkAccountExists(scope: QueryScope, accountId: number): Promise<void> {
+    const exists = (registry?: FinalRegistry) => accountId < (registry?.proof.proof.account_count ?? 0);
+    if (exists(this.#registry) || exists(await this.fetchRegistry(scope))) return;
+    throw new LedgerError("unknown_account", `account ${accountId} does not exist`);
+  }
+
+  /** Throws unless the first header of the verified `finality` is on the head's chain. */
+  async acceptBlock(scope: QueryScope, producer: Producer, finality: FinalityProof): Promise<FinalBlock> {
+    const block = new FinalBlock(finality);
+    // A later view can be that of a recovery.
+    if (block.hasLaterView(this.getHead().block)) await this.fetchHead(scope);
+    const head = this.getHead();
+    this.#rejectLostBlock(producer, block, head);
+    if (block.contradicts(head.block)) throw this.#recordMismatch(head.block);
+    if (block.height > head.block.height) this.#head = { ...head, block };
+    return block;
+  }
+
+  /** The same for the proof of a state, which must not be below `heightMin` either. */
+  async acceptState(scope: QueryScope, producer: Producer, finality: FinalityProof, heightMin: number): Promise<void> {
+    checkHeight(producer, await this.acceptBlock(scope, producer, finality), heightMin);
+  }
+
+  /** The same for a receipt. It needs a head that was fetched since the start of the call. */
+  async acceptReceipt(scope: QueryScope, producer: Producer, { receipt }: FinalOutcome): Promise<void> {
+    const { height } = await this.acceptBlock(scope, producer, receipt.proof.finality);
+    const { generation = "0" } = receipt.transaction;
+    // After two restores, a generation can be lost although the second lock is above its blocks.
+    if (generation !== "0" && !this.getHead().generations.some(({ number }) => number === generation)) {
+      throw createLostError(producer, height);
+    }
+  }
+
+  /** A block with a transaction that this process has signed is later than the signature, so it needs no query. */
+  acceptOwnReceipt(producer: Producer, outcome: FinalOutcome, signingTime: SigningTime): void {
+    const block = new FinalBlock(outcome.receipt.proof.finality);
+    const head = this.getHead();
+    this.#rejectLostBlock(producer, block, head);
+    if (block.height <= signingTime.block.height) throw this.#recordMismatch(signingTime.block);
+    if (block.contradicts(head.block)) throw this.#recordMismatch(head.block);
+    if (block.height > head.block.height) this.#head = { ...head, block };
+    this.#currentTimeMs = Math.max(this.#currentTimeMs, signingTime.timeMs);
+  }
+
+  /** Returns a verified proof whose headers start at `firstHeight`, and may end before or after `lastHeight`. */
+  async fetchHeaders(producer: Producer, firstHeight: number, lastHeight: number): Promise<FinalityProof> {
+    const query = { from_height: firstHeight, to_height: lastHeight };
+    const finality = await producer.sendRequest({ path: "/v1/headers", query, response: finalityProofCodec });
+    const { height } = await this.chain.verifyFinality(finality, createHandoverSource(producer));
+    if (Number(height) === firstHeight) return finality;
+    throw new VerificationError("response_invalid", `${producer.url} returned header ${height} for ${firstHeight}`);
+  }
+
+  /** Returns the block at `height` on the chain of `head`. */
+  fetchBlock(scope: QueryScope, height: number, head = this.getHead()): Promise<FinalBlock> {
+    return this.pool.runQuery(scope, (producer) => this.#queryBlock(producer, height, head), hedgeDelayMs);
+  }
+
+  async #queryBlock(producer: Producer, height: number, head: ChainHead): Promise<FinalBlock> {
+    const block = new FinalBlock(await this.fetchHeaders(producer, height, height));
+    this.#rejectLostBlock(producer, block, head);
+    return block;
+  }
+
+  /** Rejects the replay of a block that the client has not accepted, which must not stop it. */
+  #rejectLostBlock(producer: Producer, block: FinalBlock, head: ChainHead): void {
+    if (this.#isLost(block, head)) throw createLostError(producer, block.height);
+  }
+
+  #isLost(block: FinalBlock, head: ChainHead): boolean {
+    return (
+      isCertificateVoid(this.chain, block, head.generations) ||
+      (head.block.hasLaterView(block) && head.block.contradicts(block))
+    );
+  }
+
+  async #serveRequests(requests: HeadRequest[]): Promise<undefined[]> {
+    const scopes = [...new Set(requests.flatMap(({ scope, timeMs }) => (this.#currentTimeMs < timeMs ? scope : [])))];
+    if (scopes.length > 0 && this.#mismatch === undefined) {
+      const unavailableProducers = new Set(
+        this.pool
+          .listProducers()
+          .filter((producer) => scopes.every((scope) => scope.unavailableProducers?.has(producer))),
+      );
+      await this.#updateHead({ deadlines: scopes.flatMap(({ deadlines }) => deadlines), unavailableProducers });
+      for (const scope of scopes)
+        for (const producer of unavailableProducers) scope.unavailableProducers?.add(producer);
+    }
+    return requests.map(() => undefined);
+  }
+
+  async #updateHead(scope: QueryScope): Promise<void> {
+    const [startTimeMs, startHead] = [performance.now(), this.#head];
+    const queryProducer = (producer: Producer) => this.#queryHead(producer, startHead);
+    let answers: HeadAnswer[];
+    try {
+      answers = await this.pool.collectAnswers(scope, queryProducer, { answerCount: 2, hedgeDelayMs });
+      // One answer can have brought the hand-over that another contradicts.
+      for (const { block } of answers) this.chain.checkEpochEnd(block.finality);
+    } catch (error) {
+      if (!(error instanceof VerificationError) || error.code !== "chain_mismatch") throw error;
+      const lastHandover = startHead && this.chain.listHandovers(startHead.block.finality).at(-1);
+      if (lastHandover !== undefined) this.reportConflict(lastHandover.finality);
+      throw (this.#mismatch ??= new LostBlockError("chain_mismatch", error.message, undefined));
+    }
+    const [latest] = answers
+      .filter(({ block }) => !answers.some((other) => this.#isLost(block, other)))
+      .sort((left, right) => right.block.height - left.block.height);
+    // A generation voids its own chain's certificate if the known hand-overs are those of a lost chain.
+    if (latest === undefined) throw this.#recordMismatch((answers[0] as HeadAnswer).block);
+    const replacedBlock = answers.find((answer) => answer.replacedBlock)?.replacedBlock;
+    await this.#confirmHead(scope, latest, replacedBlock);
+    // A receipt can have advanced the head since the query.
+    const block =
+      this.#head !== undefined && this.#head.block.height > latest.block.height ? this.#head.block : latest.block;
+    this.#head = { block, generations: latest.generations };
+    this.#registry = latest.registry;
+    this.#currentTimeMs = Math.max(this.#currentTimeMs, startTimeMs);
+  }
+
+  async #queryHead(producer: Producer, head: ChainHead | undefined): Promise<HeadAnswer> {
+    let replacedBlock: FinalBlock | undefined;
+    const requestRegistry = (block?: FinalBlock) =>
+      producer.sendRequest({
+        path: "/v1/registry",
+        query: { known_block: block && this.formatKnownBlock(block) },
+        response: registryProofCodec,
+      });
+    const proof = await requestRegistry(head?.block).catch(async (error: unknown) => {
+      if (head === undefined || !(error instanceof RefusalError) || error.code !== "chain_mismatch") throw error;
+      if ((await this.#queryBlock(producer, head.block.height, head)).hash === head.block.hash) {
+        throw new VerificationError(
+          "response_invalid",
+          `${producer.url} denied block ${head.block.height}, and proved it`,
+        );
+      }
+      replacedBlock = head.block;
+      return requestRegistry();
+    });
+    const registry = await verifyRegistryProof(this.chain, proof, createHandoverSource(producer));
+    const answer = {
+      block: new FinalBlock(proof.finality),
+      generations: registry.generations,
+      registry,
+      replacedBlock,
+    };
+    if (head !== undefined && replacedBlock === undefined && !this.#isLost(head.block, answer)) {
+      this.#rejectLostBlock(producer, answer.block, head);
+      checkHeight(producer, answer.block, head.block.height);
+    }
+    return answer;
+  }
+
+  /** Throws unless the chain of `latest` has the head. */
+  async #confirmHead(scope: QueryScope, latest: ChainHead, replacedBlock?: FinalBlock): Promise<void> {
+    if (this.#head === undefined) return;
+    const { block, generations } = this.#head;
+    const listMissing = (listed: ChainHead["generations"], others: ChainHead["generations"]) =>
+      listed.filter(({ number }) => !others.some((other) => other.number === number));
+    const lostGenerations = listMissing(generations, latest.generations);
+    const lastCommonHeight = findLowestLock([...lostGenerations, ...listMissing(latest.generations, generations)]);
+    let isLost = replacedBlock !== undefined || lostGenerations.length > 0 || latest.block.contradicts(block);
+    if (!isLost && isCertificateVoid(this.chain, block, latest.generations)) {
+      const current = await this.fetchBlock(scope, block.height, latest).catch((error: unknown) => {
+        if (isHistoryUnavailable(error)) return undefined;
+        throw error;
+      });
+      isLost = current?.hash !== block.hash;
+    }
+    if (isLost) throw this.#recordMismatch(replacedBlock ?? block, lastCommonHeight);
+  }
+
+  #recordMismatch(lostBlock: FinalBlock, lastCommonHeight?: number): LostBlockError {
+    if (this.#mismatch !== undefined) return this.#mismatch;
+    const advice =
+      lastCommonHeight === undefined
+        ? "No generation declares that loss, so tell the operator. Check all earlier outcomes"
+        : `The last common height is ${lastCommonHeight}. Check the outcomes above it`;
+    const message = `the chain no longer has block ${lostBlock.height}, which this client has verified. ${advice}, then create a new client`;
+    if (lastCommonHeight === undefined) this.reportConflict(lostBlock.finality);
+    return (this.#mismatch = new LostBlockError("chain_mismatch", message, lastCommonHeight));
+  }
+
+  /** A producer that verifies the evidence alerts its operator. The client stops whether or not one does. */
+  reportConflict(finality: FinalityProof): void {
+    const request = { path: "/v1/conflicts", body: { finality }, response: defineResponse({}) };
+    void Promise.allSettled(this.pool.listProducers().map((producer) => producer.sendRequest(request)));
+  }
+}
+
+function createLostError(producer: Producer, height: number): VerificationError {
+  return new VerificationError("proof_invalid", `${producer.url} proved block ${height}, which a restore has lost`);
+}
+
+function checkHeight(producer: Producer, { height }: FinalBlock, heightMin: number): void {
+  if (height >= heightMin) return;
+  throw new VerificationError(
+    "proof_invalid",
+    `${producer.url} proved the state of block ${height}, expected ${heightMin} or above`,
+  );
+}
+
+/** The proofs of one response are verified concurrently, and share each page. */
+export function createHandoverSource(producer: Producer): HandoverSource {
+  const pages = new Map<number, ReturnType<HandoverSource>>();
+  const fetchPage = async (firstEpoch: number) =>
+    (await producer.sendRequest({ path: "/v1/handovers", query: { first_epoch: firstEpoch }, response: handoverPage }))
+      .handovers;
+  return (firstEpoch) => {
+    const page = pages.get(firstEpoch) ?? fetchPage(firstEpoch);
+    pages.set(firstEpoch, page);
+    return page;
+  };
+}

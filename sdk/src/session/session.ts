@@ -1,0 +1,229 @@
+import { VerificationError } from "../errors.js";
+import type { AccountMode } from "../format/account.js";
+import { formatAmount } from "../format/text.js";
+import { type BatchProgress, Deadline } from "../transport/deadline.js";
+import { PageLimit } from "../transport/page-limit.js";
+import { hedgeDelayMs, type ProducerPool } from "../transport/producer-pool.js";
+import type { Producer } from "../transport/producer.js";
+import type { QueryScope } from "../transport/query-run.js";
+import { accountReport, batchResponse, type BatchRow } from "../transport/responses.js";
+import type { ChainVerifier } from "../verification/chain-verifier.js";
+import {
+  type FinalAccount,
+  type FinalOutcome,
+  findDecimalCount,
+  getDecimalCount,
+  verifyAccountProof,
+} from "../verification/proofs.js";
+import { AccountCache, createImportError } from "./account-cache.js";
+import { ChainTracker, createHandoverSource } from "./chain-tracker.js";
+import { type NonceKey, type PaymentKey, type UsedAttempt, VerifiedResponse } from "./receipts.js";
+
+/** `unknown` and `pending` never show non-payment, because a transaction can be in flight. */
+export type TransactionStatus = FinalOutcome | { status: "unknown" | "pending" };
+
+export interface AccountState extends FinalAccount {
+  /** The balance after the executed blocks, which may be dropped. Not verified. */
+  pendingBalance: string;
+}
+
+/** What a verified id proof shows about an id. */
+export interface PaymentState {
+  producer: Producer;
+  isUsed: boolean;
+  /** The last used attempt. A producer omits its receipt if it has failed, and its successor is pending. */
+  used: UsedAttempt | undefined;
+  /** A producer's claim that the open attempt has executed. */
+  isPending: boolean;
+}
+
+/** The scope of one call. */
+export interface CallScope extends QueryScope {
+  deadlines: readonly [Deadline];
+  /** What the call returns is at least as recent as this time of `performance.now`. */
+  startTimeMs: number;
+}
+
+/** A producer charges a query quota for each 1,024 rows. */
+export const statusRowCountMax = 1024;
+
+/** The verified queries that a client and its wallets share. */
+export class Session {
+  readonly tracker: ChainTracker;
+  readonly accounts: AccountCache = new AccountCache(this);
+  readonly #statusPageLimit: PageLimit;
+
+  constructor(
+    readonly chain: ChainVerifier,
+    readonly pool: ProducerPool,
+    readonly timeoutMs: number,
+  ) {
+    this.tracker = new ChainTracker(chain, pool);
+    this.#statusPageLimit = new PageLimit(statusRowCountMax, pool.attemptTimeoutMs);
+  }
+
+  createScope(unavailableProducers = new Set<Producer>(), progress?: BatchProgress, signal?: AbortSignal): CallScope {
+    const deadline = new Deadline(this.timeoutMs, progress, signal);
+    return { deadlines: [deadline], unavailableProducers, startTimeMs: deadline.startTimeMs };
+  }
+
+  /** The result is at or above every block that was final at `timeMs`, and every block that the client has verified. */
+  async fetchAccount(scope: QueryScope, accountId: number, timeMs: number): Promise<AccountState> {
+    const heightMin = (await this.tracker.fetchHead(scope, timeMs)).block.height;
+    await this.tracker.checkAccountExists(scope, accountId);
+    const queryProducer = async (producer: Producer) => {
+      const report = await producer.sendRequest({ path: `/v1/accounts/${accountId}`, response: accountReport });
+      const { currency } = report.account_proof.proof.account;
+      if (findDecimalCount(this.chain, currency) === undefined) await this.tracker.fetchRegistry(scope);
+      const account = await verifyAccountProof(this.chain, report.account_proof, createHandoverSource(producer));
+      if (account.accountId !== accountId) {
+        throw new VerificationError("proof_invalid", `${producer.url} did not prove account ${accountId}`);
+      }
+      await this.tracker.acceptState(scope, producer, account.proof.finality, heightMin);
+      const pendingBalance = formatAmount(BigInt(report.pending.balance), getDecimalCount(this.chain, currency));
+      return { ...account, pendingBalance };
+    };
+    return this.pool.runQuery(scope, queryProducer, hedgeDelayMs);
+  }
+
+  /** No proof shows that a nonce is unused, so this asks a second producer for the rows without a receipt. */
+  async fetchNonceStatuses(scope: CallScope, keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
+    const results: TransactionStatus[] = [];
+    while (results.length < keys.length) {
+      const pageScope = this.createScope(scope.unavailableProducers);
+      await this.tracker.fetchHead(pageScope, scope.startTimeMs);
+      const { producer, page, statuses } = await this.#runPagedQuery(
+        pageScope,
+        keys,
+        results.length,
+        async (target, rows) => ({
+          producer: target,
+          page: rows,
+          statuses: await this.#queryNonces(pageScope, target, rows),
+        }),
+      );
+      const openKeys = page.filter((_, index) => statuses[index]?.status !== "final");
+      const querySecond = (other: Producer) => this.#queryNonces(pageScope, other, openKeys);
+      const secondStatuses =
+        openKeys.length === 0 ? [] : await this.pool.runSecondQuery(pageScope, producer, querySecond);
+      for (const status of statuses) {
+        const second = status.status === "final" ? undefined : secondStatuses?.shift();
+        results.push(second === undefined || second.status === "unknown" ? status : second);
+      }
+    }
+    return results;
+  }
+
+  /** Returns the states of a prefix of `keys` from `offset` on. They are at or above the blocks that were final at `timeMs`. */
+  async fetchPaymentPage(
+    scope: QueryScope,
+    keys: readonly PaymentKey[],
+    offset: number,
+    timeMs: number,
+  ): Promise<PaymentState[]> {
+    const heightMin = (await this.tracker.fetchHead(scope, timeMs)).block.height;
+    return this.#runPagedQuery(scope, keys, offset, (producer, rows) =>
+      this.#queryPayments(scope, producer, rows, heightMin),
+    );
+  }
+
+  /** Throws unless the receipts of `used` are on the head's chain. */
+  async acceptUsedAttempt(scope: QueryScope, producer: Producer, { usage, result }: UsedAttempt): Promise<void> {
+    await this.tracker.acceptReceipt(scope, producer, usage);
+    if (result.receipt !== usage.receipt) await this.tracker.acceptReceipt(scope, producer, result);
+  }
+
+  #runPagedQuery<Key, Page>(
+    scope: QueryScope,
+    keys: readonly Key[],
+    offset: number,
+    query: (producer: Producer, rows: Key[]) => Promise<Page>,
+  ): Promise<Page> {
+    return this.pool.runQuery(scope, (producer) =>
+      this.#statusPageLimit.fetchPage((rowCount) => query(producer, keys.slice(offset, offset + rowCount))),
+    );
+  }
+
+  async #queryNonces(scope: QueryScope, producer: Producer, keys: NonceKey[]): Promise<TransactionStatus[]> {
+    const request = { path: "/v1/transactions/status", body: { transactions: keys }, response: batchResponse };
+    const response = await VerifiedResponse.verifyProofs(
+      this.chain,
+      producer,
+      await producer.sendRequest(request),
+      keys.length,
+    );
+    const statuses = response.rows.map((row, index): TransactionStatus =>
+      hasReceipt(row)
+        ? response.extractNonceOutcome(row, keys[index] as NonceKey)
+        : { status: row.status === "pending" ? "pending" : "unknown" },
+    );
+    for (const status of statuses)
+      if (status.status === "final") await this.tracker.acceptReceipt(scope, producer, status);
+    return statuses;
+  }
+
+  async #queryPayments(
+    scope: QueryScope,
+    producer: Producer,
+    keys: PaymentKey[],
+    heightMin: number,
+  ): Promise<PaymentState[]> {
+    const json = await producer.sendRequest({
+      path: "/v1/payments/status",
+      query: { proof: "true" },
+      body: { payments: keys.map(({ accountId, id }) => ({ account_id: accountId, id })) },
+      response: batchResponse,
+    });
+    const response = await VerifiedResponse.verifyProofs(this.chain, producer, json, keys.length);
+    for (const { proof } of response.idProofs)
+      await this.tracker.acceptState(scope, producer, proof.finality, heightMin);
+    const states = response.rows.map((row, index) => {
+      const key = keys[index] as PaymentKey;
+      const used = hasReceipt(row) ? response.extractUsedAttempt(row, key) : undefined;
+      const status = response.findIdStatus(row, key);
+      const isPending = used === undefined && row.status === "pending";
+      const isShown =
+        used === undefined
+          ? status?.state === "unused" || (isPending && status?.state === "failed")
+          : status?.attempt === used.attempt && status.state === used.state;
+      if (isShown) return { producer, isUsed: status?.state !== "unused", used, isPending };
+      throw new VerificationError("response_invalid", `${producer.url} did not prove the last attempt of id ${key.id}`);
+    });
+    for (const { used } of states) if (used !== undefined) await this.acceptUsedAttempt(scope, producer, used);
+    return states;
+  }
+
+  /** Returns the status of each key. Throws `import_required` for an unused key of a wallet whose keys are not imported. */
+  async fetchPaymentStatuses(
+    scope: CallScope,
+    keys: readonly PaymentKey[],
+    hasNoEarlierKeys = false,
+  ): Promise<TransactionStatus[]> {
+    // The mode is read first, so that the ids include the whole import.
+    const modes = new Map<number, AccountMode>();
+    for (const accountId of new Set(keys.map((key) => key.accountId))) {
+      modes.set(accountId, await this.accounts.fetchMode(scope, accountId));
+    }
+    const statuses: TransactionStatus[] = [];
+    while (statuses.length < keys.length) {
+      const pageScope = this.createScope(scope.unavailableProducers);
+      for (const { isUsed, used, isPending } of await this.fetchPaymentPage(
+        pageScope,
+        keys,
+        statuses.length,
+        scope.startTimeMs,
+      )) {
+        const { accountId } = keys[statuses.length] as PaymentKey;
+        const mode = modes.get(accountId) as AccountMode;
+        const hasAllKeys = mode === "ids" || (mode === "legacy" && hasNoEarlierKeys);
+        if (!isUsed && !hasAllKeys) throw createImportError(accountId, mode);
+        statuses.push(isPending ? { status: "pending" } : (used?.result ?? { status: "unknown" }));
+      }
+    }
+    return statuses;
+  }
+}
+
+export function hasReceipt(row: BatchRow): boolean {
+  return row.proof_index !== undefined;
+}

@@ -1,0 +1,150 @@
+import assert from "node:assert/strict";
+import { after, before, describe, test, type TestContext } from "node:test";
+
+import type { Client, OutcomeEntry, StatementRange, StreamedOutcome } from "../../src/index.js";
+import type { BatchResponse } from "../../src/transport/responses.js";
+import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
+import { type MockRequest, startFaultyUrls } from "../support/mock-producer.js";
+import { formatPosition, readStream, unknownRecipient } from "../support/wallets.js";
+
+const account = 5;
+const creditCount = 30;
+
+interface PageJson {
+  outcomes?: OutcomeEntry[];
+  receipts?: BatchResponse;
+  opening_balance?: string;
+  closing_balance?: string;
+}
+
+function removeUnusedProofs(receipts: BatchResponse): void {
+  const usedIndexes = [...new Set(receipts.results.map((row) => row.proof_index))];
+  receipts.proofs = receipts.proofs.filter((_, index) => usedIndexes.includes(index));
+  for (const row of receipts.results) row.proof_index = usedIndexes.indexOf(row.proof_index);
+}
+
+async function readEntries(client: Client, range: StatementRange = {}) {
+  const entries = [];
+  for await (const page of client.readStatement(account, range)) entries.push(...page.entries);
+  return entries;
+}
+
+void describe("a producer that omits entries", { concurrency: true }, () => {
+  const cluster = new Cluster();
+  let ledger: StreamedOutcome[];
+  /** Of the account: the credits, a debit that cancels the last one out, and a failure. */
+  let expected: StreamedOutcome[];
+
+  before(async () => {
+    await cluster.start();
+    const [payer, wallet] = [await cluster.createWallet(4), await cluster.createWallet(account)];
+    const credits = createPayments(creditCount, account);
+    for (const [start, end] of [
+      [0, 10],
+      [10, 11],
+      [11, creditCount],
+    ])
+      await payer.payBatch(credits.slice(start, end));
+    await wallet.pay({ idempotencyKey: "debit", recipient: 4, minorUnits: 1n });
+    await wallet.pay({ idempotencyKey: "failure", recipient: unknownRecipient, minorUnits: 1n });
+    await payer.pay({ idempotencyKey: "other", recipient: 6, minorUnits: 1n });
+    ledger = await readStream(cluster.createClient(), {});
+    expected = await readStream(cluster.createClient(), { account });
+    assert.deepEqual([expected.length, ledger.length], [creditCount + 2, creditCount + 3]);
+  });
+  after(() => cluster.stop());
+
+  /** One URL omits the account's entries at `indexes`. With `hidesInBalances`, it adds their sum to the opening balance. */
+  async function createClient(
+    context: TestContext,
+    urlCount: number,
+    indexes: number[],
+    fault: { hidesInBalances?: boolean; pathPrefix?: string } = {},
+  ) {
+    const positions = indexes.map((index) => formatPosition(expected[index] ?? assert.fail()));
+    const respond = async ({ forward }: MockRequest) => {
+      const page = await forward<PageJson>(cluster.listUrls()[0]);
+      const isKept = (_: unknown, index: number) =>
+        !positions.includes(formatPosition(page.outcomes?.[index] ?? assert.fail()));
+      if (page.receipts !== undefined) page.receipts.results = page.receipts.results.filter(isKept);
+      page.outcomes &&= page.outcomes.filter(isKept);
+      if (page.receipts !== undefined) removeUnusedProofs(page.receipts);
+      if (fault.hidesInBalances) page.opening_balance &&= String(BigInt(page.opening_balance) + BigInt(indexes.length));
+      return page;
+    };
+    const isAffected = ({ path }: MockRequest) => path.startsWith(fault.pathPrefix ?? "/v1/outcomes");
+    const urls = await startFaultyUrls(context, cluster.listUrls()[0], { urlCount, isAffected, respond });
+    return cluster.createClient({ urls, timeoutMs: urlCount === 1 ? 5000 : 60_000 });
+  }
+
+  const omissions = {
+    "the first credit": [0],
+    "a credit among others": [20],
+    "a whole block": [10],
+    "a credit and a debit that cancel out": [creditCount - 1, creditCount],
+    "the last entry, a failure": [creditCount + 1],
+    "every entry": Array.from({ length: creditCount + 2 }, (_, index) => index),
+  };
+  for (const [description, indexes] of Object.entries(omissions)) {
+    for (const urlCount of [2, 5]) {
+      test(`as one of ${urlCount} URLs does not hide ${description}`, async (context) => {
+        const create = () => createClient(context, urlCount, indexes);
+        const listCursors = (outcomes: StreamedOutcome[]) => outcomes.map(({ cursor }) => cursor);
+        assert.deepEqual(listCursors(await readStream(await create(), { account })), listCursors(expected));
+        assert.deepEqual(listCursors(await readStream(await create(), {})), listCursors(ledger));
+        const entries = await readEntries(await create(), { pageSize: 7 });
+        assert.deepEqual(
+          entries.map(({ entry }) => formatPosition(entry)),
+          expected.map(formatPosition),
+        );
+        assert.equal(entries.at(-1)?.balance, String(openingBalance + BigInt(creditCount - 1)));
+      });
+    }
+
+    test(`as the only URL fails a stream of the whole ledger without ${description}`, async (context) => {
+      const yielded: string[] = [];
+      const readLedger = async () => {
+        for await (const { cursor } of (await createClient(context, 1, indexes)).streamOutcomes({ follow: false }))
+          yielded.push(cursor);
+      };
+      await assert.rejects(readLedger, { code: "timeout", message: /a page without outcome|an empty page/ });
+      assert.deepEqual(
+        yielded,
+        ledger.slice(0, yielded.length).map(({ cursor }) => cursor),
+      );
+    });
+  }
+
+  test("as the only URL fails a stream and a statement that lack a credit, before their last page", async (context) => {
+    const client = await createClient(context, 1, [20]);
+    for (const verify of [true, false]) {
+      await assert.rejects(client.streamOutcomes({ account, verify }).next(), { code: "history_incomplete" });
+      await assert.rejects(client.readStatement(account, { verify }).next(), { code: "history_incomplete" });
+    }
+  });
+
+  test("does not hide a credit in the opening balance of a resumed stream, or from two other URLs", async (context) => {
+    const fault = { hidesInBalances: true, pathPrefix: "/" };
+    const stream = (await createClient(context, 1, [20], fault)).streamOutcomes({
+      account,
+      cursor: expected[3]?.cursor,
+    });
+    await assert.rejects(stream.next(), { code: "history_incomplete" });
+    const entries = await readEntries(await createClient(context, 3, [20], fault));
+    assert.deepEqual([entries.length, entries[0]?.balance], [expected.length, String(openingBalance + 1n)]);
+    assert.equal((await readStream(await createClient(context, 2, [20], fault), { account })).length, expected.length);
+    await assert.rejects(readEntries(await createClient(context, 2, [20], fault)), { code: "answer_unconfirmed" });
+  });
+
+  test("as the only URL does not hide entries of an account that cancel out", async (context) => {
+    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"]);
+    const result = await readStream(client, { account }).then(
+      ({ length }) => length,
+      () => expected.length,
+    );
+    expectKnownFailure("an account has no entry count under the state root", () => {
+      assert.equal(result, expected.length);
+    });
+  });
+});

@@ -1,0 +1,102 @@
+import assert from "node:assert/strict";
+import { cpSync, readdirSync, renameSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+
+import type { FinalOutcome, Wallet } from "../../src/index.js";
+import { Cluster, waitUntil } from "../support/cluster.js";
+import { startMockProducer } from "../support/mock-producer.js";
+import { assertPaidTotal, getResultCode, readStream } from "../support/wallets.js";
+
+const createRequest = (idempotencyKey: string) => ({ idempotencyKey, recipient: 1, minorUnits: 1n });
+
+// The first test runs while the chain is lower than the lost one.
+void describe("after a rollback of every disk, which no generation declares", () => {
+  const cluster = new Cluster();
+  /** They have seen lost blocks. */
+  const wallets: Wallet[] = [];
+  const cleanups: (() => void)[] = [];
+  const reports: string[] = [];
+  let lostPayment: FinalOutcome;
+  let lostCursor: string;
+
+  const imageDirectory = join(cluster.rootDirectory, "image");
+
+  async function modifyStoppedCluster(modify: () => void) {
+    await cluster.runCommand("cluster", "down");
+    modify();
+    await cluster.runCommand("cluster", "up");
+  }
+
+  function saveImages() {
+    for (const name of ["data", "keys"])
+      cpSync(join(cluster.directory, name), join(imageDirectory, name), { recursive: true });
+  }
+
+  /** As on a block device, each validator's marker keeps its inode, so no node can tell the rollback from a power loss. */
+  function restoreImages() {
+    for (const { name } of cluster.listNodes("validator")) {
+      const findMarker = (root: string) => {
+        const directory = join(root, "data", name, "voting-sequence");
+        return join(directory, readdirSync(directory)[0] ?? assert.fail());
+      };
+      renameSync(findMarker(cluster.directory), findMarker(imageDirectory));
+    }
+    for (const name of ["data", "keys"]) {
+      rmSync(join(cluster.directory, name), { recursive: true });
+      renameSync(join(imageDirectory, name), join(cluster.directory, name));
+    }
+    cluster.removeStartIdCopies();
+  }
+
+  before(async () => {
+    await cluster.start();
+    await modifyStoppedCluster(saveImages);
+    await cluster.advanceChain((await cluster.createClient().getRegistry()).height + 30);
+    const url = await startMockProducer({ after: (cleanup) => cleanups.push(cleanup) }, ({ path, body, forward }) => {
+      if (path === "/v1/conflicts") reports.push(body);
+      return forward(cluster.listUrls()[0]);
+    });
+    for (const account of [10, 11, 12]) {
+      const wallet = await cluster.createWallet(account, cluster.createClient({ urls: [url] }));
+      lostPayment = await wallet.pay(createRequest("lost"));
+      wallets.push(wallet);
+    }
+    lostCursor = (await readStream(cluster.createClient(), { account: 12 }))[0]?.cursor ?? assert.fail();
+    await modifyStoppedCluster(restoreImages);
+  });
+  after(async () => {
+    for (const cleanup of cleanups) cleanup();
+    await cluster.stop();
+  });
+
+  test("a wallet stops at its first receipt while the chain is lower, and reports the evidence", async () => {
+    const wallet = wallets[0] ?? assert.fail();
+    for (const idempotencyKey of ["first", "second"])
+      assert.equal(await getResultCode(wallet.pay(createRequest(idempotencyKey))), "chain_mismatch");
+    await waitUntil(() => reports.length === 1);
+    const newWallet = await cluster.createWallet(10);
+    assert.equal(await getResultCode(newWallet.getStatus("second")), "unknown");
+    await newWallet.pay(createRequest("first"));
+    await assertPaidTotal(newWallet, 1n);
+  });
+
+  test("a wallet pays nothing once the chain is higher", async () => {
+    await cluster.advanceChain(lostPayment.height + 5);
+    const [, payingWallet = assert.fail(), readingWallet = assert.fail()] = wallets;
+    assert.equal(await getResultCode(payingWallet.pay(createRequest("first"))), "chain_mismatch");
+    await assert.rejects(readingWallet.getAccount(), { code: "chain_mismatch", lastCommonHeight: undefined });
+    await waitUntil(() => reports.length === 3);
+    assert.deepEqual(JSON.parse(reports[2] ?? ""), { finality: lostPayment.receipt.proof.finality });
+    await assertPaidTotal(await cluster.createWallet(11), 0n);
+  });
+
+  test("a new client confirms neither a lost cursor nor a lost receipt", async () => {
+    const client = cluster.createClient();
+    await assert.rejects(readStream(client, { account: 12, cursor: lostCursor }), { code: "cursor_invalid" });
+    await assert.rejects(client.confirmReceipt(lostPayment.receipt), {
+      code: "receipt_lost",
+      lastCommonHeight: undefined,
+    });
+  });
+});

@@ -1,0 +1,114 @@
+// The safety rules of the SDK, as substitutions in its compiled code. Each must make a test fail.
+
+export interface Mutation {
+  /** In dist/src, without the extension. */
+  module: string;
+  /** Occurs exactly once in the module. */
+  original: string;
+  replacement: string;
+  /** In dist/test, without ".test.js". */
+  testFile: string;
+}
+
+type Row = [module: string, original: string, replacement: string, testFile: string];
+
+const tracker = "session/chain-tracker";
+const rows: Record<string, Row> = {
+  "id proof: base hash without a section": ["verification/id-proof", "sections.length === 0", "false", "vectors"],
+  "id proof: root of the trie": ["verification/id-proof", "trie.rootHash !==", "false && trie.rootHash !==", "vectors"],
+  "id proof: successor of a failure": ["verification/id-proof", 'state !== "failed"', "true", "vectors"],
+  "id proof: unused later attempt": ["verification/id-proof", "return attempt === 0", "return true", "vectors"],
+  "id proof: account": ["session/receipts", "this.idProofs[index]?.accountId === accountId", "true", "cluster/streams"],
+  "id proof: state of the row": ["session/session", "if (isShown)", "if (true)", "cluster/streams"],
+  "state: minimum height": [tracker, "height >= heightMin", "true", "cluster/attempts"],
+  "head: two producers": [tracker, "answerCount: 2", "answerCount: 1", "cluster/lost-receipts"],
+  "head: time for a failing producer": [
+    "transport/query-run",
+    "elapsedMs + 1 >= this.pool.attemptTimeoutMs",
+    "true",
+    "cluster/lost-receipts",
+  ],
+  "head: certificate before a generation": [
+    "verification/chain-head",
+    "return !isLocked &&",
+    "return false &&",
+    "cluster/lost-receipts",
+  ],
+  "head: lost block stops the client": [tracker, "if (isLost)", "if (false)", "cluster/cluster-restore"],
+  "head: known block of a submission": [
+    "wallet/submitter",
+    "tracker.formatKnownBlock()",
+    "undefined",
+    "cluster/rollback",
+  ],
+  "head: own receipt below the head": [
+    tracker,
+    "block.height <= signingTime.block.height",
+    "false",
+    "cluster/rollback",
+  ],
+  "hand-over: conflict behind an invalid certificate": [
+    "verification/chain-verifier",
+    "await this.#compareHandovers(epochNumber, handoverSource);",
+    "",
+    "cluster/epochs",
+  ],
+  "hand-over: conflicting block of its epoch": [
+    "verification/chain-verifier",
+    "isEarlier ||",
+    "true ||",
+    "cluster/epochs",
+  ],
+  "receipt: id of another key": [
+    "session/receipts",
+    "sender === accountId && payment?.id === id",
+    "sender === accountId",
+    "cluster/lying-producer",
+  ],
+  "receipt: original of an import": [
+    "session/receipts",
+    "this.extractNonceOutcome(row.original, imported.original)",
+    "this.extractOutcome(row.original)",
+    "cluster/imports",
+  ],
+  "receipt: earlier attempt": ["wallet/submitter", "used.attempt >= attempt", "true", "cluster/attempts"],
+  "failure: current id proof": ["wallet/attempt-runner", "(isOwn && isLast)", "isLast", "cluster/attempts"],
+  "retry: same operation": [
+    "wallet/wallet",
+    "last.isOwn !== true && this.#hasOperation(last, intent)",
+    "last.isOwn !== true",
+    "cluster/attempts",
+  ],
+  "correction: named attempt": ["wallet/wallet", "last?.attempt !== attempt - 1", "false", "cluster/attempts"],
+  "conflict: postings": [
+    "wallet/intent",
+    "isDeepStrictEqual(postings, describePostings(accountId, intent.operation))",
+    "true",
+    "cluster/deals",
+  ],
+  "import: unfinished": ["wallet/wallet", 'mode !== "legacy" || ', "", "cluster/imports"],
+  "import: status of an unused key": ["session/session", "!isUsed && !hasAllKeys", "false", "cluster/imports"],
+  "batch: lost rows": ["wallet/wallet", "mismatch === undefined", "true", "cluster/cluster-restore"],
+  "cursor: no hash above the lock": [
+    "history/cursor",
+    "let isConfirmed = isLocked",
+    "let isConfirmed = true",
+    "cluster/cluster-restore",
+  ],
+  "cursor: hash": ["history/cursor", ".hash.startsWith(hashPrefix)", ".height > 0", "cluster/streams"],
+  "stream: outcome count": [
+    "history/page-reader",
+    "comparePositions(entry, position) !== 0",
+    "false",
+    "cluster/omissions",
+  ],
+  "stream: second producer": ["history/page-reader", "second === undefined", "true", "cluster/omissions"],
+  "stream: closing balance": ["history/balances", "this.minorUnits !== expected", "false", "cluster/omissions"],
+};
+
+export const mutations = new Map(
+  Object.entries(rows).map(([name, [module, original, replacement, testFile]]): [string, Mutation] => [
+    name,
+    { module, original, replacement, testFile },
+  ]),
+);
