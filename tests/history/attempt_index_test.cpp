@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "history/outcome_index.hpp"
 #include "ledger/attempt.hpp"
 #include "simulator/seeded_random.hpp"
@@ -123,6 +125,28 @@ TEST_F(AttemptIndexTest, AttemptsWithOnePositionAreAllCandidates) {
     if (height < 3) index->flush();
   }
   EXPECT_EQ(find_chunks(0, make_test_payment(chain_id, 0, "a")).size(), 3);
+}
+
+TEST_F(AttemptIndexTest, CompactionRemovesOnlyRowsWhoseAttemptsAreAllPruned) {
+  constexpr Height pruned_height = 4;
+  constexpr Height last_height = 150;
+  reopen_index({.batch_block_count_max = 3});
+  for (Height height = 1; height <= last_height; ++height) {
+    index->add_block(make_block(height, {make_payment(0, fmt::format("row-{:03}", height))}));
+    if (height == 6) index->prune_through(pruned_height);
+  }
+  index->flush();
+  const auto find_row = [&](Height height) {
+    return find_chunks(0, make_test_payment(chain_id, 0, fmt::format("row-{:03}", height)));
+  };
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (!find_row(1).empty() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_TRUE(find_row(1).empty());
+  for (Height height = pruned_height + 1; height <= last_height; ++height) {
+    EXPECT_EQ(find_row(height), (std::vector<ChunkLocation>{{height, 0}}));
+  }
 }
 
 TEST_F(AttemptIndexTest, SizeDependsOnTheFormOfKeys) {
