@@ -12,6 +12,9 @@ target_link_libraries(data_path_benchmark PRIVATE allocator benchmark::benchmark
 add_executable(history_benchmark history_benchmark.cpp)
 target_link_libraries(history_benchmark PRIVATE proofledger_queries test_support CLI11::CLI11)
 
+add_executable(id_store_benchmark id_store_benchmark.cpp)
+target_link_libraries(id_store_benchmark PRIVATE allocator proofledger_ids proofledger_net CLI11::CLI11)
+
 add_executable(storage_benchmark storage_benchmark.cpp)
 target_link_libraries(storage_benchmark PRIVATE proofledger_history proofledger_net)
 

@@ -55,7 +55,7 @@ class ReplayTest : public testing::Test {
         SnapshotWriter::create(get_native_file_system(), path, {0, static_cast<uint32_t>(accounts_.size())});
     writer->append_accounts(accounts_);
     writer->commit();
-    return Replay::create(chain, get_native_file_system(), path);
+    return Replay::create(chain, get_native_file_system(), path, path.parent_path());
   }
 
   std::string run_replay(ReplayOptions options = {}) {

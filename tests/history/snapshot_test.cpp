@@ -144,6 +144,8 @@ TEST(SnapshotTest, NamesMissingFileAndNewerVersion) {
   SimulatedFileSystem disk;
   EXPECT_EQ(verify_snapshot(disk, 1, {}), "not_found");
   write_snapshot(disk, 1, {});
+  // A snapshot without ids has the format before the newest.
+  raise_format_version(disk, get_snapshot_path(snapshot_directory, 1));
   raise_format_version(disk, get_snapshot_path(snapshot_directory, 1));
   EXPECT_EQ(verify_snapshot(disk, 1, {}), "format_version_unsupported");
 }

@@ -1,1 +1,1 @@
-add_module_tests(ids proofledger_ids)
+add_module_tests(ids proofledger_ids proofledger_net simulator)

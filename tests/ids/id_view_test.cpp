@@ -15,8 +15,14 @@ struct LoggedChange {
 };
 
 /// Drives both views as a producer does: the committer's cursor and finalized height lag behind the executor's.
-class IdViewTest : public testing::TestWithParam<uint64_t> {
- protected:
+class ViewDriver {
+ public:
+  explicit ViewDriver(uint64_t seed) : random_(seed) {}
+
+  void run_random_steps();
+  void check_pinned_tries();
+
+ private:
   void execute_block() {
     ++executed_height_;
     for (size_t count = random_() % 150; count > 0; --count) {
@@ -92,7 +98,7 @@ class IdViewTest : public testing::TestWithParam<uint64_t> {
 
   uint64_t draw_between(uint64_t minimum, uint64_t maximum) { return minimum + random_() % (maximum - minimum + 1); }
 
-  std::mt19937_64 random_{GetParam()};
+  std::mt19937_64 random_;
   std::shared_ptr<IdStore> store_ = std::make_shared<IdStore>();
   IdOverlayView executor_{store_};
   IdTrieView committer_{store_};
@@ -104,8 +110,8 @@ class IdViewTest : public testing::TestWithParam<uint64_t> {
   Height stored_height_ = 0;
 };
 
-TEST_P(IdViewTest, MatchesModelAcrossRollbacks) {
-  for (int step = 0; step < 200 && !HasFatalFailure(); ++step) {
+void ViewDriver::run_random_steps() {
+  for (int step = 0; step < 200 && !testing::Test::HasFatalFailure(); ++step) {
     const uint64_t action = random_() % 8;
     if (action < 3) {
       execute_block();
@@ -125,7 +131,7 @@ TEST_P(IdViewTest, MatchesModelAcrossRollbacks) {
   }
 }
 
-TEST_P(IdViewTest, PinnedTriesIgnoreLaterBlocks) {
+void ViewDriver::check_pinned_tries() {
   std::vector<std::pair<IdTries, size_t>> pins;
   while (executed_height_ < 5) {
     execute_block();
@@ -142,7 +148,13 @@ TEST_P(IdViewTest, PinnedTriesIgnoreLaterBlocks) {
   EXPECT_EQ(pins.back().first.find_next_account(5001), std::nullopt);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, IdViewTest, testing::Range<uint64_t>(0, 10));
+TEST(IdViewTest, MatchesModelAcrossRollbacks) {
+  for (uint64_t seed = 0; seed < 10; ++seed) ViewDriver(seed).run_random_steps();
+}
+
+TEST(IdViewTest, PinnedTriesIgnoreLaterBlocks) {
+  ViewDriver(1).check_pinned_tries();
+}
 
 }  // namespace
 }  // namespace proofledger

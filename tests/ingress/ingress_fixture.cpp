@@ -212,7 +212,8 @@ void IngressTest::append_to_lane(std::vector<Transaction> transactions) {
   lane.insert(lane.end(), transactions.begin(), transactions.end());
 }
 
-void IngressTest::prove_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done) {
+void IngressTest::prove_ids(AccountId account_id, std::vector<PaymentId> ids,
+                            std::function<void(std::optional<IdProof>)> on_done) {
   scheduler->schedule(10ms,
                       std::bind_front(std::move(on_done), ledger.committer->prove_finalized_ids(account_id, ids)));
 }

@@ -13,6 +13,7 @@ target_link_libraries(proofledger-simulate PRIVATE fast_crypto simulation CLI11:
 if(NOT "simulation" IN_LIST PROOFLEDGER_EXCLUDED_TESTS)
   add_dependencies(test_programs proofledger-simulate)
   add_test(NAME RandomScenarios.FixedSeeds COMMAND proofledger-simulate --seeds 1..24 --jobs 2)
+  add_test(NAME RandomScenarios.FixedSeedsWithKeys COMMAND proofledger-simulate --keys --seeds 1..12 --jobs 2)
 endif()
 
 add_subdirectory(degradation)

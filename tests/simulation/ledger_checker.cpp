@@ -28,7 +28,7 @@ void LedgerChecker::replay_block(const BlockHeader& header, const BlockPtr& bloc
 
   const BlockOutcomes& outcomes = committed->outcomes;
   for (uint32_t index = 0; index < outcomes.records.size(); ++index) {
-    record_outcome(outcomes.records[index], height);
+    record_outcome(block->transactions[outcomes.transaction_indexes[index]], outcomes.records[index], height);
     execute_in_model(block->transactions[outcomes.transaction_indexes[index]], outcomes.records[index].outcome,
                      block->descriptor, index);
   }
@@ -38,6 +38,8 @@ void LedgerChecker::replay_block(const BlockHeader& header, const BlockPtr& bloc
 void LedgerChecker::check_submission(const Submission& submission) const {
   const auto [sender, nonce, payment] = submission.get_key();
   const FinalOutcome* outcome = find_outcome(sender, nonce, nonce);
+  if (const auto entry = payment_outcomes_.find(submission.get_key()); entry != payment_outcomes_.end())
+    outcome = &entry->second;
   PROOFLEDGER_CHECK(outcome != nullptr && outcome->record == submission.record && outcome->height == submission.height,
                     "the receipt of sender {} with nonce {} at height {} differs from the replay", sender, nonce,
                     submission.height);
@@ -51,7 +53,14 @@ const LedgerChecker::FinalOutcome* LedgerChecker::find_outcome(AccountId sender,
   return record.sender == sender && record.first_nonce <= last_nonce ? &entry->second : nullptr;
 }
 
-void LedgerChecker::record_outcome(const OutcomeRecord& record, Height height) {
+void LedgerChecker::record_outcome(const Transaction& transaction, const OutcomeRecord& record, Height height) {
+  if (transaction.payment) {
+    const auto [entry, is_new] =
+        payment_outcomes_.try_emplace(get_transaction_key(transaction), FinalOutcome{record, height});
+    PROOFLEDGER_CHECK(is_new, "an attempt of sender {} has outcomes at the heights {} and {}", record.sender,
+                      entry->second.height, height);
+    return;
+  }
   const FinalOutcome* earlier = find_outcome(record.sender, record.first_nonce, record.last_nonce);
   PROOFLEDGER_CHECK(earlier == nullptr, "sender {} with nonce {} has outcomes at the heights {} and {}", record.sender,
                     record.first_nonce, earlier->height, height);

@@ -16,8 +16,8 @@ class LedgerChecker {
 
   Height get_height() const { return headers_.size() - 1; }
   const BlockHeader& get_header(Height height) const { return headers_.at(height); }
-  /// Returns the number of transactions that consumed a nonce.
-  size_t get_outcome_count() const { return outcomes_.size(); }
+  /// Returns the number of transactions that consumed a nonce or an attempt.
+  size_t get_outcome_count() const { return outcomes_.size() + payment_outcomes_.size(); }
 
   /// Checks that `block` is validly signed and yields `header`, that no nonce is consumed twice, that outcomes,
   /// accounts and registry equal the model's, and that the balances sum to each supply.
@@ -41,7 +41,7 @@ class LedgerChecker {
   const FinalOutcome* find_outcome(AccountId sender, Nonce first_nonce, Nonce last_nonce) const;
 
  private:
-  void record_outcome(const OutcomeRecord& record, Height height);
+  void record_outcome(const Transaction& transaction, const OutcomeRecord& record, Height height);
   void execute_in_model(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
                         uint32_t outcome_index);
   void check_state(Height height) const;
@@ -55,6 +55,8 @@ class LedgerChecker {
   std::vector<std::map<OutcomePosition, Account>> histories_;
   /// By sender and last nonce.
   std::map<TransactionKey, FinalOutcome> outcomes_;
+  /// Of the transactions with an id, by the sender's attempt.
+  std::map<TransactionKey, FinalOutcome> payment_outcomes_;
 };
 
 }  // namespace proofledger

@@ -62,6 +62,15 @@ void enable_sharding(ClusterOptions& options, SeededRandom& random) {
   producer.custody_check_interval = 500ms;
 }
 
+void enable_keys(ClusterOptions& options, SeededRandom& random) {
+  options.keyed_account_count = 4;
+  ProducerSettings& producer = options.settings.producer;
+  producer.id_buffer_mib = draw_choice(random, {0, 0, 1});
+  producer.id_cache_mib = draw_choice(random, {0, 1});
+  if (producer.snapshot_interval_transactions != 0) return;
+  producer.snapshot_interval_transactions = producer.snapshot_sync_transactions_min = 100;
+}
+
 void draw_overlay_settings(ConsensusSettings& settings, SeededRandom& random) {
   if (random.draw_chance(30)) settings.provisional_vote_interval = {};
   if (random.draw_chance(30)) settings.open_proposal_count_max = 1;
@@ -136,6 +145,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   } else if (seed % 8 == 7) {
     enable_retention(options);
   }
+  if (parts.has_keys) enable_keys(options, random);
   SimulatedCluster cluster(options);
   if (random.draw_chance(30)) draw_validator_latencies(cluster, random);
   if (parts.has_answer_checker) AnswerChecker::start(cluster);

@@ -23,6 +23,8 @@ struct ScenarioParts {
   bool has_disk_loss_phase = true;
   /// Otherwise only some seeds shard their history, because that takes many holders.
   bool forces_sharding = false;
+  /// Half of the load has idempotency keys, and snapshots move them to pages.
+  bool has_keys = false;
 };
 
 /// Draws a topology, settings, a workload, membership changes and faults from `seed`, runs them, stops the faults and

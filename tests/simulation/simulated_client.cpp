@@ -24,6 +24,7 @@ const Submission& SimulatedClient::submit(const Transaction& transaction) {
   const TimePoint now = runtime_.scheduler.get_time();
   Submission& submission = submissions_.emplace_back(Submission{transaction, hash_transaction(transaction), now, now});
   unresolved_.emplace(submission.get_key(), &submission);
+  if (transaction.payment) payment_keys_[submission.transaction_hash] = submission.get_key();
   return submission;
 }
 
@@ -35,7 +36,7 @@ Status SimulatedClient::on_message(NodeId peer, Channel, ByteSpan message) {
   const auto response = decode<ClientResponse>(message);
   PROOFLEDGER_RETURN_IF_ERROR(response);
   if (const auto* receipt = std::get_if<ReceiptNotice>(&*response)) {
-    handle_receipt(peer, receipt->proof);
+    handle_receipt(peer, *receipt);
   } else if (const auto* notice = std::get_if<RefusalNotice>(&*response)) {
     for (const Refusal& refusal : notice->refusals) handle_refusal(peer, refusal);
   }
@@ -79,15 +80,27 @@ void SimulatedClient::handle_refusal(NodeId peer, const Refusal& refusal) {
   }
 }
 
-void SimulatedClient::handle_receipt(NodeId peer, const OutcomeProof& proof) {
+std::optional<TransactionKey> SimulatedClient::find_payment_key(const ReceiptNotice& receipt,
+                                                                const OutcomeRecord& record) const {
+  if (const auto entry = payment_keys_.find(record.transaction_hash); entry != payment_keys_.end())
+    return entry->second;
+  for (const Transaction& other : receipt.other_transactions) {
+    if (hash_transaction(other) == record.transaction_hash) return get_transaction_key(other);
+  }
+  return std::nullopt;
+}
+
+void SimulatedClient::handle_receipt(NodeId peer, const ReceiptNotice& receipt) {
+  const OutcomeProof& proof = receipt.proof;
   const Status status =
       verify_finality_proof(plan_.get_chain(proof.finality.certificate.vote.epoch), proof.finality).and_then([&] {
         return verify_outcome_inclusion(proof);
       });
   PROOFLEDGER_CHECK(status, "a receipt from {} does not verify: {}", format_node_id(peer), status.error().message);
   for (const OutcomeRecord& record : proof.records) {
-    const auto begin = unresolved_.lower_bound({record.sender, record.first_nonce});
-    const auto end = unresolved_.upper_bound({record.sender, record.last_nonce});
+    const auto payment_key = record.first_nonce == no_nonce ? find_payment_key(receipt, record) : std::nullopt;
+    const auto begin = unresolved_.lower_bound(payment_key.value_or(TransactionKey{record.sender, record.first_nonce}));
+    const auto end = unresolved_.upper_bound(payment_key.value_or(TransactionKey{record.sender, record.last_nonce}));
     for (auto entry = begin; entry != end; ++entry) {
       Submission& submission = *entry->second;
       submission.record = record;

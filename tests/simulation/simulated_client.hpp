@@ -23,7 +23,7 @@ struct Submission {
   Height height = 0;
   Duration latency{};
 
-  TransactionKey get_key() const { return {transaction.sender, transaction.nonce}; }
+  TransactionKey get_key() const { return get_transaction_key(transaction); }
 };
 
 }  // namespace simulation
@@ -50,7 +50,9 @@ class SimulatedClient final : public TransportHandler {
  private:
   void send_due_submissions();
   void handle_refusal(NodeId peer, const Refusal& refusal);
-  void handle_receipt(NodeId peer, const OutcomeProof& proof);
+  void handle_receipt(NodeId peer, const ReceiptNotice& receipt);
+  /// Returns the key of the transaction with an id that has `record`, if this client knows it.
+  std::optional<TransactionKey> find_payment_key(const ReceiptNotice& receipt, const OutcomeRecord& record) const;
 
   Runtime runtime_;
   const EpochPlan& plan_;
@@ -59,6 +61,7 @@ class SimulatedClient final : public TransportHandler {
   std::map<NodeId, TimePoint> throttle_ends_;
   std::deque<Submission> submissions_;
   std::multimap<TransactionKey, Submission*> unresolved_;
+  std::map<Hash, TransactionKey> payment_keys_;
   std::map<RefusalReason, uint64_t> refusal_counts_;
 };
 

@@ -1,14 +1,23 @@
 #include "simulation/simulated_cluster.hpp"
 
 namespace proofledger {
+namespace {
+
+std::vector<Account> make_genesis_accounts(const ClusterOptions& options) {
+  std::vector<Account> accounts = make_test_accounts(options.account_count + options.keyed_account_count);
+  for (Account& account : std::span(accounts).last(options.keyed_account_count)) account.mode = AccountMode::ids;
+  return accounts;
+}
+
+}  // namespace
 
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
-    : genesis_accounts_(make_test_accounts(options.account_count)),
+    : genesis_accounts_(make_genesis_accounts(options)),
       chain_(make_test_chain_options(genesis_accounts_, options.chain)),
       deployment_{chain_.get_context(), genesis_accounts_, options.settings},
       simulator_(options.seed),
       checker_(simulator_, deployment_, members_),
-      workload_(simulator_, deployment_.plan, options.client_count) {
+      workload_(simulator_, deployment_.plan, options.client_count, options.keyed_account_count) {
   get_network().default_link_settings = options.links;
   get_network().add_observer([this](const SentMessage& message) {
     std::erase_if(message_triggers_, [&](const auto& trigger) {

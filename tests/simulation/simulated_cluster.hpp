@@ -26,6 +26,8 @@ struct ClusterOptions {
   LinkSettings links;
   uint32_t account_count = 64;
   uint32_t client_count = 3;
+  /// Further accounts in mode `ids`. If there are any, they send half of the workload, with idempotency keys.
+  uint32_t keyed_account_count = 0;
 };
 
 using MessageFilter = std::function<bool(const SentMessage&)>;

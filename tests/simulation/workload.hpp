@@ -27,13 +27,15 @@ struct WorkloadOptions {
 /// Generates open-loop load and spreads it over the clients.
 class Workload {
  public:
-  /// Adds `client_count` client hosts. They never crash.
-  Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count);
+  /// Adds `client_count` client hosts. They never crash. The last `keyed_account_count` accounts have mode `ids`.
+  Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count, uint32_t keyed_account_count = 0);
 
   /// Replaces the current load. A rate of 0 stops it.
   void set_options(const WorkloadOptions& options);
   /// Submits one transfer with a new nonce.
   const Submission& submit_transfer(AccountId sender, AccountId recipient, Amount amount);
+  /// Submits attempt 0 of `key` for an account in mode `ids`.
+  const Submission& submit_payment(AccountId sender, std::string_view key, const Transfer& transfer);
   const Submission& submit_membership_change(MembershipChange change);
   /// Submits a cancellation of the nonce of the last membership change. Either transaction may win.
   const Submission& cancel_membership_change() { return submit(0, change_nonce_, CancelNonces{change_nonce_}); }
@@ -45,6 +47,8 @@ class Workload {
  private:
   void schedule_next_transaction();
   void generate_transaction();
+  void generate_payment();
+  const Submission& submit_attempt(AccountId sender, const PaymentAttempt& payment, const Transfer& transfer);
   void resubmit(const Submission& earlier);
   Operation draw_operation(AccountId sender);
   Transfer draw_transfer();
@@ -59,6 +63,8 @@ class Workload {
   std::vector<SimulatedClient*> clients_;
   std::vector<Nonce> next_nonces_;
   Nonce change_nonce_ = 0;
+  uint32_t keyed_account_count_;
+  uint64_t key_count_ = 0;
   std::vector<const Submission*> submissions_;
 };
 

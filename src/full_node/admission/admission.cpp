@@ -2,6 +2,7 @@
 
 #include "admission/state_refusal.hpp"
 #include "base/overloaded.hpp"
+#include "ledger/id_slots.hpp"
 #include "ledger/unprovable_transactions.hpp"
 
 namespace proofledger {
@@ -95,30 +96,53 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
   size_t available_count = get_lane_share(client);
   VerifiedBatch verified;
   for (size_t index = 0; index < hashes.size(); ++index) {
-    const Transaction& transaction = request.transactions[index];
-    const Candidate candidate{transaction, hashes[index], request.reports_pending, is_state_confirmed, now};
-    // The queues count items, so only the governance keys may fill them with large ones.
-    const bool is_large = is_governance_change(transaction.operation);
-    bool is_accepted = true;
-    if (verified_hashes_.contains_hash(candidate.hash)) {
-      verified.candidates.push_back(candidate);
-    } else if (const auto reason = find_skip_reason(transaction); is_key_used(reason)) {
-      is_accepted = (!is_large || duplicate_queue_.get_quota().get_total_count() < duplicate_batch_size) &&
-                    duplicate_queue_.push_item(client, candidate);
-    } else if (is_large && reason) {
-      refuse_skipped_candidate(client, candidate, *reason);
-    } else if (has_priority(candidate, now)) {
-      is_accepted = queue_.push_item(client, candidate, /*has_priority=*/true);
-    } else {
-      is_accepted = available_count > 0 && try_start_verification(client, candidate, usage_keys[index]);
-      if (is_accepted) available_count = subtract_saturating(available_count, candidate.get_weight());
+    const Candidate candidate{request.transactions[index], hashes[index], request.reports_pending, is_state_confirmed,
+                              now};
+    if (!enqueue_candidate(client, candidate, usage_keys[index], available_count, verified)) {
+      sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
     }
-    if (!is_accepted) sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
   }
   queue_.start_batches();
   duplicate_queue_.start_batches();
   verified.refusal_reasons.resize(verified.candidates.size());
   order_batch(client, verified, available_count);
+}
+
+bool Admission::enqueue_candidate(NodeId client, const Candidate& candidate, uint64_t usage_key,
+                                  size_t& available_count, VerifiedBatch& verified) try {
+  const Transaction& transaction = candidate.transaction;
+  // The queues count items, so only the governance keys may fill them with large ones.
+  const bool is_large = is_governance_change(transaction.operation);
+  // Verification reads the pages, off the protocol thread and only for a valid signature.
+  const bool needs_pages = !is_large && needs_id_pages(transaction);
+  const bool is_verified = verified_hashes_.contains_hash(candidate.hash);
+  if (is_verified && !needs_pages) {
+    verified.candidates.push_back(candidate);
+    return true;
+  }
+  const std::optional<SkipReason> reason = needs_pages ? std::nullopt : find_skip_reason(transaction);
+  if (is_verified || is_key_used(reason)) {
+    return (!is_large || duplicate_queue_.get_quota().get_total_count() < duplicate_batch_size) &&
+           duplicate_queue_.push_item(client, candidate);
+  }
+  if (is_large && reason) {
+    refuse_skipped_candidate(client, candidate, *reason);
+    return true;
+  }
+  if (has_priority(candidate, candidate.arrival_time))
+    return queue_.push_item(client, candidate, /*has_priority=*/true);
+  if (available_count == 0 || !try_start_verification(client, candidate, usage_key)) return false;
+  available_count = subtract_saturating(available_count, candidate.get_weight());
+  return true;
+} catch (const IdPageError&) {
+  sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::not_ready);
+  return true;
+}
+
+bool Admission::needs_id_pages(const Transaction& transaction) const {
+  if (transaction.format == TransactionFormat::version_1) return false;
+  const std::shared_ptr<const IdStore> store = dependencies_.host.get_id_store();
+  return store->has_pages() && !store->are_pages_cached(list_id_slots({&transaction, 1}));
 }
 
 uint64_t Admission::get_usage_key(const Transaction& transaction) const {
@@ -213,10 +237,15 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
   signature_check_count_ += candidates.size();
   size_t weight = 0;
   for (const Candidate& candidate : candidates) weight += candidate.get_weight();
-  auto work = [&chain = dependencies_.chain, candidates = std::move(candidates)]() mutable {
+  auto work = [&chain = dependencies_.chain, store = dependencies_.host.get_id_store(),
+               candidates = std::move(candidates)]() mutable {
     std::vector<Transaction> transactions(candidates.size());
     std::ranges::transform(candidates, transactions.begin(), &Candidate::transaction);
-    return VerifiedBatch{std::move(candidates), check_without_state(transactions, chain.chain_id)};
+    VerifiedBatch batch{std::move(candidates), check_without_state(transactions, chain.chain_id)};
+    for (size_t index = 0; store->has_pages() && index < transactions.size(); ++index) {
+      if (!batch.refusal_reasons[index]) store->prefetch_pages(list_id_slots({&transactions[index], 1}));
+    }
+    return batch;
   };
   run_job(job_queue_, std::move(work), [this, &queue, client, weight](const VerifiedBatch& batch) {
     queue.finish_batch(client, weight);
@@ -256,16 +285,20 @@ void Admission::refuse_skipped_submissions(std::span<const SkippedSubmission> su
     if (!sessions_.is_open(submission.client)) continue;
     const Candidate candidate{submission.transaction, submission.hash, submission.reports_pending};
     // The reason for the skip may have ended since, for example by a key rotation later in the same block.
-    if (const std::optional<SkipReason> reason = find_skip_reason(submission.transaction)) {
-      refuse_skipped_candidate(submission.client, candidate, *reason);
-    } else {
+    try {
+      if (const std::optional<SkipReason> reason = find_skip_reason(submission.transaction)) {
+        refuse_skipped_candidate(submission.client, candidate, *reason);
+      } else {
+        sessions_.send_refusal(submission.client, candidate.get_submitted(), RefusalReason::not_ready);
+      }
+    } catch (const IdPageError&) {
       sessions_.send_refusal(submission.client, candidate.get_submitted(), RefusalReason::not_ready);
     }
   }
 }
 
 bool Admission::check_state(NodeId client, const Candidate& candidate, std::optional<RefusalReason> stateless_reason,
-                            bool is_ready) {
+                            bool is_ready) try {
   const Executor& executor = dependencies_.host.get_executor();
   const SubmittedTransaction submitted = candidate.get_submitted();
   if (const bool is_forged = stateless_reason == RefusalReason::signature_invalid; is_forged || !is_ready) {
@@ -283,6 +316,9 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
   } else {
     return true;
   }
+  return false;
+} catch (const IdPageError&) {
+  sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::not_ready);
   return false;
 }
 

@@ -50,6 +50,8 @@ class Admission {
   std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const {
     return dependencies_.host.get_executor().find_skip_reason(transaction, final_timestamp_ms_);
   }
+  /// Returns true if checking the transaction's state would wait for the disk.
+  bool needs_id_pages(const Transaction& transaction) const;
   /// The same as get_available_count(), apart from the limit of the verification queue.
   size_t get_lane_share(NodeId client) const;
   /// Returns the key under which the transaction counts in sender_usage_. All that would fail share one.
@@ -61,6 +63,9 @@ class Admission {
   bool has_priority(const Candidate& candidate, TimePoint now) const;
   bool try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key);
   void enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed);
+  /// Returns false if the queues have no capacity for the candidate.
+  bool enqueue_candidate(NodeId client, const Candidate& candidate, uint64_t usage_key, size_t& available_count,
+                         VerifiedBatch& verified);
   /// If the refusal depends on a current state, confirms the state first and checks the candidate again.
   void refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason);
   void verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates);

@@ -165,10 +165,10 @@ std::vector<SkippedSubmission> ReceiptDelivery::answer_skipped_transactions(cons
     table_.remove_subscriptions(transaction.key, [&](const Subscription& subscription) {
       if (subscription.transaction_hash != transaction.hash) return false;
       // Whatever the reason for the skip, a key that has been used since then is answered with its receipt.
-      const NonceState state = nonces.get_state(transaction.key);
+      const std::optional<NonceState> state = nonces.find_state(transaction.key);
       if (state == NonceState::pending) pending_keys_.insert(transaction.key);
       if (state == NonceState::finalized) lookup_.find_receipt(subscription.client, transaction);
-      if (state == NonceState::unused) {
+      if (!state || state == NonceState::unused) {
         unanswered.push_back(
             {subscription.client, block.transactions[index], transaction.hash, subscription.reports_pending});
       }
@@ -210,7 +210,7 @@ void ReceiptDelivery::send_receipts(const FinalBlock& block, RequestsByClient re
 void ReceiptDelivery::refuse_dropped_keys() {
   NonceStateReader nonces(dependencies_.host.get_executor());
   std::erase_if(pending_keys_, [&](const TransactionKey& key) {
-    if (nonces.get_state(key) != NonceState::unused) return false;
+    if (const auto state = nonces.find_state(key); state && state != NonceState::unused) return false;
     table_.remove_subscriptions(key, [&](const Subscription& subscription) {
       sessions_.send_refusal(subscription.client, {key, subscription.transaction_hash}, RefusalReason::not_ready);
       return true;
@@ -236,7 +236,7 @@ void ReceiptDelivery::expire_next_shard() {
   table_.scan_shard(next_shard_index_, [&](const TransactionKey& key, const Subscription& subscription) {
     if (subscription.deadline > now) return false;
     // A pending transaction only waits for its proof, however long the tail is. Resending it would gain nothing.
-    if (sessions_.is_open(subscription.client) && nonces.get_state(key) == NonceState::pending) return false;
+    if (sessions_.is_open(subscription.client) && nonces.find_state(key) == NonceState::pending) return false;
     sessions_.send_refusal(subscription.client, {key, subscription.transaction_hash}, RefusalReason::overloaded);
     expired_keys.push_back(key);
     return true;

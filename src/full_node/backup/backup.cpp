@@ -13,6 +13,7 @@
 #include "history/block_store.hpp"
 #include "history/pruned_timestamps.hpp"
 #include "history/snapshot.hpp"
+#include "ids/id_page_file.hpp"
 #include "net/host.hpp"
 #include "node/data_directory_monitor.hpp"
 #include "node/directory_identity.hpp"
@@ -179,10 +180,20 @@ class BackupWriter {
     snapshot_height_ = heights.empty() ? 0 : heights.front();
     for (const Height height : heights) {
       const fs::path path = get_snapshot_path("snapshots", height);
-      if (!copy_file(path)) return false;
+      if (!copy_file(path) || !copy_id_pages(path)) return false;
       if (scan_copied_file(options_.output_directory / get_backup_path(path), false, [](const Record&) {})) break;
     }
     return true;
+  }
+
+  /// Copies the page files of the copied snapshot at `path`. Returns false if the node has removed one of them.
+  bool copy_id_pages(const fs::path& path) {
+    const auto reader = SnapshotReader::open(file_system_, options_.output_directory / get_backup_path(path));
+    if (!reader) return true;
+    // A node removes a snapshot before its pages. One that stays without them is corrupt.
+    return std::ranges::all_of(reader->get_page_files(), [&](uint64_t number) {
+      return copy_file(get_id_page_file_path("snapshots", number)) || fs::exists(options_.data_directory / path);
+    });
   }
 
   // RocksDB removes a table only after its manifest has recorded that. So a listing has all the tables of a manifest

@@ -1,13 +1,16 @@
 #include "history/snapshot.hpp"
 
 #include "base/assert.hpp"
+#include "history/snapshot_ids.hpp"
 #include "history/snapshot_limits.hpp"
 #include "storage/height_name.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr FileIdentity snapshot_identity{.format = {{'P', 'L', 'S', 'N', 'A', 'P', 'S', 'H'}, 2}};
+constexpr FileMagic snapshot_magic{'P', 'L', 'S', 'N', 'A', 'P', 'S', 'H'};
+constexpr uint32_t version_without_ids = 2;
+constexpr uint32_t version_with_ids = 3;
 constexpr std::string_view snapshot_extension = ".snapshot";
 constexpr std::string_view temporary_extension = ".tmp";
 
@@ -40,17 +43,39 @@ struct InfoRecord {
   }
 };
 
-/// The first record is the InfoRecord. Each later one is a chunk: the encodings of one or more accounts.
+struct IdRecord {
+  uint64_t entry_count = 0;
+  std::vector<uint64_t> page_files;
+};
+
+/// The first record is the InfoRecord. If there are ids, the IdRecord and chunks of one or more buckets follow. Each
+/// later record is a chunk of one or more accounts.
 class ChunkedSnapshotWriter final : public SnapshotWriter {
  public:
-  ChunkedSnapshotWriter(FileSystem& file_system, std::filesystem::path path, RecordLog log, const SnapshotInfo& info)
-      : file_system_(file_system), path_(std::move(path)), log_(std::move(log)), missing_count_(info.account_count) {
+  ChunkedSnapshotWriter(FileSystem& file_system, std::filesystem::path path, RecordLog log, const SnapshotInfo& info,
+                        const std::vector<uint64_t>& page_files)
+      : file_system_(file_system),
+        path_(std::move(path)),
+        log_(std::move(log)),
+        missing_count_(info.account_count),
+        missing_entry_count_(info.id_entry_count) {
     log_.append_record(encode(InfoRecord{info}));
+    if (info.id_entry_count != 0) log_.append_record(encode(IdRecord{info.id_entry_count, page_files}));
+  }
+
+  void append_id_bucket(const StoredBucket& bucket) override {
+    const uint64_t entry_count = bucket.page ? bucket.page->bucket.bucket_entry_count : bucket.buffer.size();
+    PROOFLEDGER_ASSERT(entry_count <= missing_entry_count_, "{} id entries appended to {}, which lacks only {}",
+                       entry_count, path_.string(), missing_entry_count_);
+    missing_entry_count_ -= entry_count;
+    chunk_.write(bucket);
+    if (missing_entry_count_ == 0 || chunk_.get_bytes().size() >= snapshot_record_size_target) write_chunk();
   }
 
   void append_accounts(std::span<const Account> accounts) override {
     PROOFLEDGER_ASSERT(accounts.size() <= missing_count_, "{} accounts appended to {}, which lacks only {}",
                        accounts.size(), path_.string(), missing_count_);
+    PROOFLEDGER_ASSERT(missing_entry_count_ == 0, "{} lacks {} id entries", path_.string(), missing_entry_count_);
     missing_count_ -= accounts.size();
     for (const Account& account : accounts) {
       chunk_.write(account);
@@ -82,9 +107,24 @@ class ChunkedSnapshotWriter final : public SnapshotWriter {
   std::filesystem::path path_;
   RecordLog log_;
   size_t missing_count_;
+  uint64_t missing_entry_count_;
   Writer chunk_;
   uint64_t synced_size_ = 0;
 };
+
+/// Returns nothing if a snapshot that may be intact cannot be read.
+std::optional<std::vector<uint64_t>> list_used_page_files(FileSystem& file_system,
+                                                          const std::filesystem::path& directory) try {
+  std::vector<uint64_t> numbers;
+  for (const Height height : list_snapshots(file_system, directory)) {
+    const auto reader = SnapshotReader::open(file_system, get_snapshot_path(directory, height));
+    if (!reader && reader.error().code == "format_version_unsupported") return std::nullopt;
+    if (reader) std::ranges::copy(reader->get_page_files(), std::back_inserter(numbers));
+  }
+  return numbers;
+} catch (const IoError&) {
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -98,28 +138,43 @@ bool decode_snapshot_chunk(ByteSpan chunk, size_t count_max, std::vector<Account
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotWriter::create(FileSystem& file_system, const std::filesystem::path& path,
-                                                       const SnapshotInfo& info) {
+                                                       const SnapshotInfo& info,
+                                                       const std::vector<uint64_t>& page_files) {
   file_system.create_directories(get_parent_directory(path));
   const auto temporary_path = get_temporary_path(path);
   if (file_system.exists(temporary_path)) file_system.remove_file(temporary_path);
-  auto log = RecordLog::open(file_system, temporary_path, OpenMode::read_write_create, snapshot_identity);
+  const FileFormat format{snapshot_magic, info.id_entry_count == 0 ? version_without_ids : version_with_ids};
+  auto log = RecordLog::open(file_system, temporary_path, OpenMode::read_write_create, {format});
   if (!log) throw IoError(log.error().message);
-  return std::make_unique<ChunkedSnapshotWriter>(file_system, path, std::move(*log), info);
+  return std::make_unique<ChunkedSnapshotWriter>(file_system, path, std::move(*log), info, page_files);
+}
+
+template <typename Value>
+Result<Value> SnapshotReader::read_next_value() {
+  const auto chunk = read_chunk();
+  PROOFLEDGER_RETURN_IF_ERROR(chunk);
+  auto value = decode<Value>(*chunk);
+  if (!value) return make_error("corrupt", "{}: {}", path_.string(), value.error().message);
+  return value;
 }
 
 Result<SnapshotReader> SnapshotReader::open(FileSystem& file_system, const std::filesystem::path& path) {
   if (!file_system.exists(path)) return make_error("not_found", "snapshot {} does not exist", path.string());
-  auto log = RecordLog::open(file_system, path, OpenMode::read_only, snapshot_identity, /*oldest_version=*/1);
+  auto log = RecordLog::open(file_system, path, OpenMode::read_only, {{snapshot_magic, version_with_ids}},
+                             /*oldest_version=*/1);
   PROOFLEDGER_RETURN_IF_ERROR(log);
-  const auto record = read_value<InfoRecord>(*log, RecordLog::first_record_offset);
+  SnapshotReader reader(std::move(*log), path);
+  const auto record = reader.read_next_value<InfoRecord>();
   PROOFLEDGER_RETURN_IF_ERROR(record);
-  return SnapshotReader(std::move(*log), record->info);
+  reader.info_ = record->info;
+  if (reader.log_.get_format_version() >= version_with_ids) {
+    auto ids = reader.read_next_value<IdRecord>();
+    PROOFLEDGER_RETURN_IF_ERROR(ids);
+    reader.info_.id_entry_count = ids->entry_count;
+    reader.page_files_ = std::move(ids->page_files);
+  }
+  return reader;
 }
-
-SnapshotReader::SnapshotReader(RecordLog log, const SnapshotInfo& info)
-    : log_(std::move(log)),
-      info_(info),
-      offset_(RecordLog::first_record_offset + RecordLog::compute_record_size(encode(InfoRecord{info}).size())) {}
 
 Result<Bytes> SnapshotReader::read_chunk() {
   auto record = log_.read_record(offset_);
@@ -128,32 +183,37 @@ Result<Bytes> SnapshotReader::read_chunk() {
   return std::move(record->payload);
 }
 
+Status SnapshotReader::read_accounts(const std::function<void(std::span<const Account>)>& consume) {
+  std::vector<Account> accounts;
+  for (size_t missing_count = info_.account_count; missing_count != 0; missing_count -= accounts.size()) {
+    const auto chunk = read_chunk();
+    PROOFLEDGER_RETURN_IF_ERROR(chunk);
+    if (!decode_snapshot_chunk(*chunk, missing_count, accounts)) {
+      return make_error("corrupt", "{} has a malformed chunk at account {}", path_.string(),
+                        info_.account_count - missing_count);
+    }
+    consume(accounts);
+  }
+  if (!is_at_end())
+    return make_error("corrupt", "{} continues after its {} accounts", path_.string(), info_.account_count);
+  return {};
+}
+
 Result<SnapshotInfo> read_snapshot(FileSystem& file_system, const std::filesystem::path& path,
                                    const std::function<void(std::span<const Account>)>& consume) {
   auto reader = SnapshotReader::open(file_system, path);
   PROOFLEDGER_RETURN_IF_ERROR(reader);
-  const SnapshotInfo& info = reader->get_info();
-  std::vector<Account> accounts;
-  for (size_t missing_count = info.account_count; missing_count != 0; missing_count -= accounts.size()) {
-    const auto chunk = reader->read_chunk();
-    PROOFLEDGER_RETURN_IF_ERROR(chunk);
-    if (!decode_snapshot_chunk(*chunk, missing_count, accounts)) {
-      return make_error("corrupt", "{} has a malformed chunk at account {}", path.string(),
-                        info.account_count - missing_count);
-    }
-    consume(accounts);
-  }
-  if (!reader->is_at_end()) {
-    return make_error("corrupt", "{} continues after its {} accounts", path.string(), info.account_count);
-  }
-  return info;
+  const auto directory = std::make_shared<IdPageDirectory>(file_system, get_parent_directory(path), /*cache_size=*/0);
+  PROOFLEDGER_RETURN_IF_ERROR(read_snapshot_ids(*reader, directory, {.verifies_pages = true, .keeps_nodes = false}));
+  PROOFLEDGER_RETURN_IF_ERROR(reader->read_accounts(consume));
+  return reader->get_info();
 }
 
 Status check_snapshot_space(const FileSystem& file_system, const std::filesystem::path& directory,
-                            uint32_t account_count) {
+                            uint32_t account_count, uint64_t id_size) {
   // The reserve holds the blocks that arrive while the snapshot is written.
   const uint64_t snapshot_size = encode(Account{.salt = 1}).size() * account_count;
-  const uint64_t required_size = snapshot_size + snapshot_size / 2 + (uint64_t{16} << 20);
+  const uint64_t required_size = snapshot_size + snapshot_size / 2 + id_size + (uint64_t{16} << 20);
   if (const uint64_t available_size = file_system.get_available_size(directory); available_size < required_size) {
     return make_error("disk_space_low", "{} has {} bytes available, but a snapshot of {} accounts requires {}",
                       directory.string(), available_size, account_count, required_size);
@@ -177,6 +237,14 @@ void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::
   for (const std::string& name : file_system.list_directory(directory)) {
     if (name.ends_with(suffix)) file_system.remove_file(directory / name);
   }
+  const std::vector<uint64_t> page_files = list_id_page_files(file_system, directory);
+  if (page_files.empty()) return;
+  const auto used_files = list_used_page_files(file_system, directory);
+  for (const uint64_t number : page_files) {
+    if (used_files && std::ranges::count(*used_files, number) == 0) {
+      file_system.remove_file(get_id_page_file_path(directory, number));
+    }
+  }
 }
 
 void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
@@ -184,7 +252,6 @@ void prune_snapshots(FileSystem& file_system, const std::filesystem::path& direc
   if (!file_system.exists(directory)) return;
   // A process that died within commit() leaves a name that is not durable yet. It must be before older ones go.
   file_system.sync_directory(directory);
-  remove_temporary_snapshots(file_system, directory);
   const auto heights = list_snapshots(file_system, directory);
   const auto unindexed_count =
       static_cast<size_t>(std::ranges::count_if(heights, [&](Height height) { return height > indexed_height; }));
@@ -192,6 +259,7 @@ void prune_snapshots(FileSystem& file_system, const std::filesystem::path& direc
     if (indexed_height && index <= unindexed_count && unindexed_count <= index + 2) continue;
     file_system.remove_file(get_snapshot_path(directory, heights[index]));
   }
+  remove_temporary_snapshots(file_system, directory);
 }
 
 }  // namespace proofledger

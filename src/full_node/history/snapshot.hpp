@@ -1,6 +1,7 @@
 #pragma once
 
-// A snapshot is one file with the accounts of a finalized state, in checksummed chunks. The genesis accounts are the
+// A snapshot is one file with the id buckets and then the accounts of a finalized state, in checksummed chunks. Its
+// buckets may refer to page files in the same directory. The genesis accounts are the
 // snapshot of height 0. A checksum detects corruption only: the reader must compare the state root with a final header.
 
 #include <functional>
@@ -10,6 +11,8 @@
 
 namespace proofledger {
 
+struct StoredBucket;
+
 struct SnapshotInfo {
   Height height = 0;
   uint32_t account_count = 0;
@@ -18,6 +21,8 @@ struct SnapshotInfo {
   Hash tree_root;
   /// Absent while it is that of the genesis.
   std::optional<Registry> registry;
+  /// The entries of all id tries. The state root does not prove this count.
+  uint64_t id_entry_count = 0;
 
   Registry get_registry(const Genesis& genesis) const { return registry.value_or(make_genesis_registry(genesis)); }
 };
@@ -30,10 +35,13 @@ inline uint64_t estimate_replay_cost(const BlockHeader& header) {
 /// Writes to a temporary file, so that `path` is either absent or complete. Blocking.
 class SnapshotWriter {
  public:
+  /// `page_files` are those that the buckets may refer to. They must be durable before commit().
   static std::unique_ptr<SnapshotWriter> create(FileSystem& file_system, const std::filesystem::path& path,
-                                                const SnapshotInfo& info);
+                                                const SnapshotInfo& info, const std::vector<uint64_t>& page_files = {});
   virtual ~SnapshotWriter() = default;
 
+  /// All buckets must precede the accounts.
+  virtual void append_id_bucket(const StoredBucket& bucket) = 0;
   virtual void append_accounts(std::span<const Account> accounts) = 0;
   /// Writes the complete chunks to the disk now, which otherwise happens every 8 MiB.
   virtual void sync() = 0;
@@ -48,27 +56,37 @@ class SnapshotReader {
   static Result<SnapshotReader> open(FileSystem& file_system, const std::filesystem::path& path);
 
   const SnapshotInfo& get_info() const { return info_; }
+  const std::vector<uint64_t>& get_page_files() const { return page_files_; }
   bool is_at_end() const { return offset_ == log_.get_end_offset(); }
-  /// Returns the encodings of the next accounts. Fails with "corrupt".
+  /// Returns the encodings of the next id buckets or accounts; see snapshot_ids.hpp. Fails with "corrupt".
   Result<Bytes> read_chunk();
+  /// Passes all accounts to `consume` in chunks, by ascending id. The ids must have been read. Fails with "corrupt",
+  /// possibly after some chunks.
+  Status read_accounts(const std::function<void(std::span<const Account>)>& consume);
 
  private:
-  SnapshotReader(RecordLog log, const SnapshotInfo& info);
+  SnapshotReader(RecordLog log, std::filesystem::path path) : log_(std::move(log)), path_(std::move(path)) {}
+
+  template <typename Value>
+  Result<Value> read_next_value();
 
   RecordLog log_;
+  std::filesystem::path path_;
   SnapshotInfo info_;
-  uint64_t offset_;
+  std::vector<uint64_t> page_files_;
+  uint64_t offset_ = RecordLog::first_record_offset;
 };
 
 /// Returns false unless `chunk` is the encodings of 1 to `count_max` valid accounts, which then replace `accounts`.
 bool decode_snapshot_chunk(ByteSpan chunk, size_t count_max, std::vector<Account>& accounts);
 
-/// Fails with "disk_space_low" if a snapshot of `account_count` accounts would leave too little space for blocks.
+/// Fails with "disk_space_low" if a snapshot of `account_count` accounts and `id_size` bytes of ids would leave too
+/// little space for blocks.
 Status check_snapshot_space(const FileSystem& file_system, const std::filesystem::path& directory,
-                            uint32_t account_count);
+                            uint32_t account_count, uint64_t id_size);
 
-/// Passes all accounts to `consume` in chunks, by ascending id. Fails on a corrupt, truncated or unknown file, possibly
-/// after some chunks. Blocking.
+/// Verifies the ids and their pages, and then passes all accounts to `consume` in chunks. Fails on a corrupt, truncated
+/// or unknown file, possibly after some chunks. Blocking.
 Result<SnapshotInfo> read_snapshot(FileSystem& file_system, const std::filesystem::path& path,
                                    const std::function<void(std::span<const Account>)>& consume);
 
@@ -77,7 +95,8 @@ std::filesystem::path get_snapshot_path(const std::filesystem::path& directory, 
 /// Returns the heights of the complete snapshots in `directory`, newest first.
 std::vector<Height> list_snapshots(FileSystem& file_system, const std::filesystem::path& directory);
 
-/// Removes the files of unfinished snapshots. No writer may be open in `directory`.
+/// Removes the files of unfinished snapshots, and the page files that no snapshot refers to. No writer may be open in
+/// `directory`.
 void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::path& directory);
 
 /// Removes temporary files and all but the newest `retained_count` snapshots. No writer may be open in `directory`.

@@ -95,8 +95,9 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
     return [nonces = NonceStateReader(exchange_.get_service().get_executor()),
             &grant = exchange_.get_grant()](const TransactionKey& key) {
       // The row of a sender outside the token's scope awaits its refusal, and must not reveal whether its key is
-      // used.
-      return grant.can_submit_for(key.sender) ? nonces.get_state(key) : NonceState::finalized;
+      // used. One whose key cannot be read awaits its refusal too.
+      return grant.can_submit_for(key.sender) ? nonces.find_state(key).value_or(NonceState::finalized)
+                                              : NonceState::finalized;
     };
   }
 

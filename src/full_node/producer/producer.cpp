@@ -98,7 +98,7 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
                                                        **block_store, outcome_index, **header_store));
   // If the pruned height has fallen, queries would take the index's missing rows for an absence of transactions.
   outcome_index.discard_if_pruned_above((*header_store)->get_pruned_height());
-  auto state = load_ledger_state(runtime, *epochs, options, **header_store);
+  auto state = load_ledger_state(runtime, *epochs, options, **header_store, PageCheck::none);
   PROOFLEDGER_RETURN_IF_ERROR(state);
   runtime.logger.info("loaded {} accounts at height {}; the last final header has height {}",
                       state->executor->get_account_count(), state->header.height,

@@ -75,6 +75,7 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                   .clients = *clients_,
                   .directory = get_snapshot_directory(options_),
                   .interval_transactions = options_.producer.snapshot_interval_transactions,
+                  .id_flush_limits = {uint64_t{options_.producer.id_buffer_mib} << 20},
                   .holder_index = options_.producer_index,
                   .holder_count = peers_.get_count(),
                   .get_durable_height = [this] { return ordering_.get_tree().get_durable_height(); },
@@ -313,8 +314,8 @@ void ProducerNode::prove_account(AccountId account_id, Nonce first_nonce, std::f
 }
 
 bool ProducerNode::has_current_state() const {
-  return pipeline_.has_state() && catch_up_height_ && pipeline_.get_finalized_height() >= *catch_up_height_ &&
-         has_executed_initial_tail_;
+  return pipeline_.has_state() && !pipeline_.get_id_store()->has_failed() && catch_up_height_ &&
+         pipeline_.get_finalized_height() >= *catch_up_height_ && has_executed_initial_tail_;
 }
 
 std::optional<Height> ProducerNode::find_final_height() const {
@@ -323,20 +324,34 @@ std::optional<Height> ProducerNode::find_final_height() const {
 }
 
 void ProducerNode::load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) {
-  ordering_.forget_batches(pipeline_.roll_back(pipeline_.get_finalized_height()));
-  report_rollback();
   const auto status = std::make_shared<Status>();
   const auto load = [this, header, status] {
-    auto state = load_stored_snapshot(holder_.runtime, *epochs_, options_, header);
-    if (!state) {
-      *status = tl::unexpected(state.error());
-      holder_.runtime.logger.warn("rejecting the snapshot of height {}: {}", header.height, state.error().message);
-      state = load_ledger_state(holder_.runtime, *epochs_, options_, *header_store_);
-    }
+    auto state = load_stored_snapshot(holder_.runtime, *epochs_, options_, header, PageCheck::all_pages);
+    if (state) return state;
+    *status = tl::unexpected(state.error());
+    holder_.runtime.logger.warn("rejecting the snapshot of height {}: {}", header.height, state.error().message);
+    return load_ledger_state(holder_.runtime, *epochs_, options_, *header_store_, PageCheck::all_pages);
+  };
+  replace_state(load, [status, on_done = std::move(on_done)] { on_done(*status); });
+}
+
+void ProducerNode::reload_state(Callback on_done) {
+  // Clients may have seen the dropped state.
+  if (catch_up_height_) catch_up_height_ = std::max(*catch_up_height_, pipeline_.get_finalized_height());
+  replace_state(
+      [this] { return load_ledger_state(holder_.runtime, *epochs_, options_, *header_store_, PageCheck::all_pages); },
+      std::move(on_done));
+}
+
+void ProducerNode::replace_state(std::function<Result<LedgerState>()> load, Callback on_done) {
+  ordering_.forget_batches(pipeline_.roll_back(pipeline_.get_finalized_height()));
+  report_rollback();
+  const auto load_or_throw = [load = std::move(load)] {
+    Result<LedgerState> state = load();
     if (!state) throw IoError(state.error().message);
     return std::move(*state);
   };
-  const auto resume = [this, status, on_done = std::move(on_done)] {
+  const auto resume = [this, on_done = std::move(on_done)] {
     holder_.runtime.logger.info("continuing from height {}", pipeline_.get_finalized_height());
     pending_height_ = pipeline_.get_finalized_height();
     report_rollback();
@@ -344,10 +359,10 @@ void ProducerNode::load_snapshot(const BlockHeader& header, std::function<void(c
     ordering_.reset_chain();
     is_leading_ = false;
     if (const auto& view = ordering_.get_view()) proving_.start_view(view->view, view->leader);
-    on_done(*status);
+    on_done();
     request_update();
   };
-  pipeline_.replace_state(Executor::create(*holder_.chain, pipeline_.get_finalized_height()), load, resume);
+  pipeline_.replace_state(Executor::create(*holder_.chain, pipeline_.get_finalized_height()), load_or_throw, resume);
 }
 
 bool ProducerNode::has_all_final_blocks() const {
@@ -508,6 +523,7 @@ void ProducerNode::execute_blocks() {
     if (entry == nullptr || !entry->data || ordering_.get_context().is_epoch_ending()) return;
     if (pipeline_.get_memory_weight() >= get_tail_limit(height)) return;
     if (pipeline_.count_transactions() - initial_count >= update_transaction_count_max) return request_update();
+    if (!pipeline_.prefetch_ids(*entry->data, [this] { request_update(); })) return;
     stage_timer_.record_executed(*entry->data);
     if (entry->data->weight >= options_.producer.concurrent_block_size_min &&
         entry->data->governance_change_count == 0) {

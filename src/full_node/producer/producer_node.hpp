@@ -80,9 +80,11 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   size_t get_window_capacity(bool is_light) const override { return ordering_.get_window_capacity(is_light); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
+  std::shared_ptr<const IdStore> get_id_store() const override { return pipeline_.get_id_store(); }
   void finish_running_block() override;
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
-  void prove_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done) override {
+  void prove_ids(AccountId account_id, std::vector<PaymentId> ids,
+                 std::function<void(std::optional<IdProof>)> on_done) override {
     pipeline_.prove_finalized_ids(account_id, std::move(ids), std::move(on_done));
   }
   void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
@@ -101,6 +103,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void request_snapshot() override { snapshots_.request_snapshot(); }
   bool is_writing_snapshot() const override { return snapshots_.is_writing(); }
   void load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) override;
+  void reload_state(Callback on_done) override;
   void index_block(const CommittedBlockPtr& block) override { clients_->index_old_block(block); }
   size_t get_index_backlog() const override { return clients_->get_index_backlog(); }
   void flush_index(Callback on_done) override { clients_->flush_index(std::move(on_done)); }
@@ -121,6 +124,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void handle_tick();
   void monitor_leader();
   void monitor_degradation();
+  /// Drops the tail, and continues from the state that `load` returns off the protocol thread.
+  void replace_state(std::function<Result<LedgerState>()> load, Callback on_done);
   void roll_back_to_chain();
   /// Executes a block again if is_change_skipped() holds for it.
   void revert_skipped_change();

@@ -31,10 +31,15 @@ struct ProducerSettings {
   uint32_t merge_arity = 0;
   /// Finalized transactions between two snapshots; 0 derives the interval from the account count.
   uint64_t snapshot_interval_transactions = 0;
+  /// The memory for finalized ids that are not in a page yet, as each snapshot leaves it. More of it saves page writes,
+  /// and makes snapshots larger. See journal/id-store.md.
+  uint32_t id_buffer_mib = 256;
+  /// The memory for pages of ids, apart from the operating system's cache.
+  uint32_t id_cache_mib = 256;
   /// A lagging producer downloads a snapshot if that saves it from fetching and replaying this many transactions; 0
   /// derives the number from the account count.
   uint64_t snapshot_sync_transactions_min = 0;
-  /// Shortest interval between the starts of two passes that check all stored blocks.
+  /// Shortest interval between the starts of two passes that check all stored blocks, or all pages of ids.
   Duration scrub_interval = 10s;
   /// Interval between the checks that count the copies of a random block; 0 sends none.
   Duration custody_check_interval = 10s;
@@ -73,6 +78,8 @@ struct ProducerSettings {
     visit("segment_size", segment_size);
     visit("merge_arity", merge_arity);
     visit("snapshot_interval_transactions", snapshot_interval_transactions);
+    visit("id_buffer_mib", id_buffer_mib);
+    visit("id_cache_mib", id_cache_mib);
     visit("snapshot_sync_transactions_min", snapshot_sync_transactions_min);
     visit("scrub_interval_ms", scrub_interval);
     visit("custody_challenge_interval_ms", custody_check_interval);

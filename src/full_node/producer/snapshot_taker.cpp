@@ -5,6 +5,8 @@ namespace {
 
 /// Copying a chunk takes about 0.2 ms of the protocol thread.
 constexpr uint32_t chunk_account_count = 16384;
+/// About the size of a chunk of accounts.
+constexpr uint64_t id_chunk_size = uint64_t{1} << 20;
 /// Limits a snapshot to about 170 MB/s, so that it leaves the disk and the caches to the block log.
 constexpr Duration chunk_interval = 4ms;
 /// While this many executed blocks are not durable, a chunk waits, but no longer than the maximum. A snapshot would
@@ -39,8 +41,8 @@ SnapshotTaker::SnapshotTaker(Dependencies dependencies)
 void SnapshotTaker::draw_interval() {
   // Snapshots then write about as much as the block log. See journal/retention.md for the replay that this allows.
   uint64_t interval = dependencies_.interval_transactions;
-  const uint64_t account_count = dependencies_.pipeline.get_executor().get_account_count();
-  if (interval == 0) interval = std::max(derived_interval_min, account_count * 2 / 5);
+  const uint64_t record_count = dependencies_.pipeline.get_executor().get_account_count() + (id_bucket_size_ / 64);
+  if (interval == 0) interval = std::max(derived_interval_min, record_count * 2 / 5);
   // The random part keeps the producers from writing their snapshots at the same time.
   remaining_cost_ = static_cast<int64_t>(interval - dependencies_.runtime.random.draw_uint64() % (interval / 4 + 1));
 }
@@ -64,14 +66,15 @@ void SnapshotTaker::start_snapshot(Height height) {
   start_time_ = dependencies_.runtime.scheduler.get_time();
   draw_interval();
   Executor& executor = dependencies_.pipeline.get_executor();
-  if (!executor.find_finalized_account(0)) return;
+  if (!executor.find_finalized_account(0) || dependencies_.pipeline.get_id_store()->has_failed()) return;
   current_ = SnapshotInfo{height, executor.begin_snapshot()};
   if (executor.get_finalized_registry().sequence != 0) current_->registry = executor.get_finalized_registry();
   written_count_ = 0;
   is_disk_contended_ = false;
   status_ = {};
-  dependencies_.pipeline.prove_finalized_account(0, /*first_nonce=*/0, [this](const AccountProof& proof) {
-    current_->tree_root = compute_tree_root(proof).value();
+  dependencies_.pipeline.pin_finalized_ids([this](const Hash& tree_root, IdTries tries) {
+    current_->tree_root = tree_root;
+    pinned_ids_ = std::move(tries);
     // A restart can use the snapshot at once only if the index and the headers reach its height.
     dependencies_.clients.flush_index([this] {
       indexed_height_ = dependencies_.get_indexed_height();
@@ -81,38 +84,71 @@ void SnapshotTaker::start_snapshot(Height height) {
 }
 
 void SnapshotTaker::open_writer() {
+  has_unwritten_ids_ = pinned_ids_.find_next_account(0).has_value();
+  const uint64_t file_number = has_unwritten_ids_ ? dependencies_.runtime.random.draw_uint64() : 0;
   run_step(
-      [this, info = *current_] {
+      [this, info = *current_, id_store = dependencies_.pipeline.get_id_store(), file_number]() mutable -> Status {
         FileSystem& file_system = dependencies_.runtime.file_system;
-        return check_snapshot_space(file_system, dependencies_.directory, info.account_count).map([&] {
-          writer_ = SnapshotWriter::create(file_system, get_snapshot_path(dependencies_.directory, info.height), info);
-        });
+        std::vector<uint64_t> page_files;
+        uint64_t id_size = 0;
+        if (has_unwritten_ids_) {
+          id_flush_ = std::make_unique<IdFlush>(id_store, std::exchange(pinned_ids_, {}), dependencies_.id_flush_limits,
+                                                file_number);
+          const IdFlushPlan& plan = id_flush_->get_plan();
+          info.id_entry_count = plan.get_entry_count();
+          id_bucket_size_ = plan.get_bucket_size_max();
+          id_size = id_bucket_size_ + plan.get_page_size_max();
+          page_files = id_flush_->list_files();
+        }
+        PROOFLEDGER_RETURN_IF_ERROR(
+            check_snapshot_space(file_system, dependencies_.directory, info.account_count, id_size));
+        writer_ = SnapshotWriter::create(file_system, get_snapshot_path(dependencies_.directory, info.height), info,
+                                         page_files);
+        return {};
       },
       [this] { write_next_chunk(); });
 }
 
+void SnapshotTaker::write_id_buckets() {
+  run_step(
+      [this, syncs_chunk = is_disk_contended_] {
+        const std::vector<StoredBucket> buckets = id_flush_->write_buckets(id_chunk_size);
+        has_unwritten_ids_ = !buckets.empty();
+        for (const StoredBucket& bucket : buckets) writer_->append_id_bucket(bucket);
+        if (syncs_chunk) {
+          id_flush_->sync();
+          writer_->sync();
+        }
+        return Status();
+      },
+      [this] { dependencies_.runtime.scheduler.schedule(chunk_interval, [this] { write_next_chunk(); }); });
+}
+
+void SnapshotTaker::commit_snapshot() {
+  run_step(
+      [this, height = current_->height, indexed_height = indexed_height_] {
+        std::exchange(writer_, nullptr)->commit();
+        if (id_flush_) std::exchange(id_flush_, nullptr)->adopt_pages();
+        FileSystem& file_system = dependencies_.runtime.file_system;
+        // A higher snapshot may belong to another chain, and must not displace this one.
+        const auto higher_count = std::ranges::count_if(list_snapshots(file_system, dependencies_.directory),
+                                                        [&](Height other) { return other > height; });
+        prune_snapshots(file_system, dependencies_.directory,
+                        retained_snapshot_count + static_cast<size_t>(higher_count), indexed_height);
+        return Status();
+      },
+      [this] { finish_snapshot(); });
+}
+
 void SnapshotTaker::write_next_chunk(Duration waited_duration) {
-  if (written_count_ == current_->account_count) {
-    run_step(
-        [this, height = current_->height, indexed_height = indexed_height_] {
-          std::exchange(writer_, nullptr)->commit();
-          FileSystem& file_system = dependencies_.runtime.file_system;
-          // A higher snapshot may belong to another chain, and must not displace this one.
-          const auto higher_count = std::ranges::count_if(list_snapshots(file_system, dependencies_.directory),
-                                                          [&](Height other) { return other > height; });
-          prune_snapshots(file_system, dependencies_.directory,
-                          retained_snapshot_count + static_cast<size_t>(higher_count), indexed_height);
-          return Status();
-        },
-        [this] { finish_snapshot(); });
-    return;
-  }
+  if (written_count_ == current_->account_count) return commit_snapshot();
   if (waited_duration < chunk_wait_max &&
       dependencies_.pipeline.get_executed_height() >= dependencies_.get_durable_height() + undurable_block_count_min) {
     is_disk_contended_ = true;
     return dependencies_.runtime.scheduler.schedule(chunk_interval,
                                                     [=, this] { write_next_chunk(waited_duration + chunk_interval); });
   }
+  if (has_unwritten_ids_) return write_id_buckets();
   // The accounts are copied even after a failure, because only the last copy unpins the state.
   AccountChunkReader read_chunk = dependencies_.pipeline.get_executor().copy_snapshot_accounts(chunk_account_count);
   written_count_ += std::min(chunk_account_count, current_->account_count - written_count_);
@@ -135,6 +171,9 @@ void SnapshotTaker::run_step(std::function<Status()> step, Callback on_done) {
       writer_.reset();
       remove_temporary_snapshots(dependencies_.runtime.file_system, dependencies_.directory);
     }
+    if (status_) return;
+    id_flush_.reset();
+    has_unwritten_ids_ = false;
   };
   queue_.submit(std::move(work), std::move(on_done));
 }

@@ -2,12 +2,13 @@
 
 #include "execution/pipeline.hpp"
 #include "history/snapshot.hpp"
+#include "ids/id_flush.hpp"
 #include "sessions/client_service.hpp"
 
 namespace proofledger {
 
-/// Writes a snapshot of the finalized state now and then, one chunk at a time, while execution continues. A
-/// snapshot that does not fit on the disk, or whose write fails, is skipped.
+/// Writes a snapshot of the finalized state now and then, one chunk at a time, while execution continues. It
+/// also moves buffered ids to pages. A snapshot that does not fit on the disk, or whose write fails, is skipped.
 class SnapshotTaker {
  public:
   struct Dependencies {
@@ -18,6 +19,7 @@ class SnapshotTaker {
     std::filesystem::path directory;
     /// 0 derives the interval from the account count.
     uint64_t interval_transactions = 0;
+    IdFlushLimits id_flush_limits;
     uint32_t holder_index = 0;
     uint32_t holder_count = 1;
     std::function<Height()> get_durable_height;
@@ -37,6 +39,8 @@ class SnapshotTaker {
   void draw_interval();
   void start_snapshot(Height height);
   void open_writer();
+  void write_id_buckets();
+  void commit_snapshot();
   /// `waited_duration` is how long the chunk has yielded to the block log.
   void write_next_chunk(Duration waited_duration = {});
   /// Runs `step` on queue_ unless an earlier one has failed, and then `on_done`.
@@ -60,6 +64,12 @@ class SnapshotTaker {
   bool is_disk_contended_ = false;
   /// Used only by jobs of queue_.
   std::unique_ptr<SnapshotWriter> writer_;
+  /// Null if the state has no ids. Like the next three, it is used only by the one running job and its continuation.
+  std::unique_ptr<IdFlush> id_flush_;
+  IdTries pinned_ids_;
+  bool has_unwritten_ids_ = false;
+  /// The size of the id buckets in the last snapshot.
+  uint64_t id_bucket_size_ = 0;
   /// The first failure of the current snapshot. Used only by the one running job and its continuation.
   Status status_;
   uint64_t skipped_count_ = 0;

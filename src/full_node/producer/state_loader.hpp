@@ -6,15 +6,19 @@
 
 namespace proofledger {
 
+/// Which pages of ids the loading of a snapshot reads. A start leaves them to the scrubber, because they can be many.
+enum class PageCheck : uint8_t { none, all_pages };
+
 /// Loads the stored snapshot of the final `header`, and removes it if it is corrupt or has another state root. Fails
 /// with "io_error", and keeps the file, if it is unreadable. Blocking.
 Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSource& epochs,
-                                         const ProducerOptions& options, const BlockHeader& header);
+                                         const ProducerOptions& options, const BlockHeader& header,
+                                         PageCheck page_check);
 
 /// Loads the newest snapshot that matches its final header, or else the genesis accounts. The producer replays the
 /// later blocks. If the genesis accounts are corrupt, the state has no accounts. Blocking.
 Result<LedgerState> load_ledger_state(const Runtime& runtime, const EpochSource& epochs, const ProducerOptions& options,
-                                      const HeaderStore& header_store);
+                                      const HeaderStore& header_store, PageCheck page_check);
 
 /// Fails if load_ledger_state() would need the genesis accounts, and could neither load nor fetch them. `chain` is the
 /// context of epoch 0. Blocking.

@@ -1,5 +1,6 @@
 #include "queries/query_server.hpp"
 
+#include "ids/id_store.hpp"
 #include "ledger/nonce_growth.hpp"
 #include "queries/posting_currencies.hpp"
 #include "sessions/nonce_state.hpp"
@@ -56,11 +57,27 @@ QueryError make_unconfirmed_error(const Executor& executor) {
 /// Returns true if no later block changes the answer, so that an old state gives it too.
 bool has_permanent_answer(const Executor& executor, const Query& query) {
   if (const auto* lookup = std::get_if<LookupQuery>(&query)) {
-    return NonceStateReader(executor).get_state(lookup->key) == NonceState::finalized;
+    return NonceStateReader(executor).find_state(lookup->key) == NonceState::finalized;
   }
   if (const auto* outcomes = std::get_if<OutcomesQuery>(&query)) return outcomes->last_height.has_value();
   return std::holds_alternative<HeadersQuery>(query) || std::holds_alternative<HeaderRangeQuery>(query) ||
          std::holds_alternative<BlockQuery>(query);
+}
+
+/// Returns the slots that the query reads for an id without a failed attempt.
+std::vector<AccountSlot> list_first_slots(const Query& query) {
+  std::vector<AccountSlot> slots;
+  if (const auto* payments = std::get_if<PaymentsQuery>(&query);
+      payments && payments->ids.size() <= lookup_key_count_max) {
+    for (const PaymentId& id : payments->ids) slots.push_back({payments->account_id, derive_id_slot({id})});
+  }
+  if (const auto* lookup = std::get_if<BulkLookupQuery>(&query);
+      lookup && lookup->keys.size() <= lookup_key_count_max) {
+    for (const TransactionKey& key : lookup->keys) {
+      if (key.payment) slots.push_back({key.sender, derive_id_slot(*key.payment)});
+    }
+  }
+  return slots;
 }
 
 }  // namespace
@@ -77,7 +94,7 @@ QueryServer::QueryServer(const ClientService::Dependencies& dependencies, Client
               .running_batch_count_max = running_queries_per_thread * dependencies.settings.reader_thread_count},
              sessions.get_owner_lookup(),
              [this](NodeId client, const std::vector<QueryRequest>& batch) {
-               start_metered_query(client, batch.front());
+               prefetch_and_start_query(client, batch.front());
              }),
       confirmations_(dependencies.host,
                      {queued_query_count_max * unconfirmed_query_cost, sessions.get_owner_lookup()}) {}
@@ -199,7 +216,11 @@ void QueryServer::look_up_payments(const Ticket& ticket, const PaymentsQuery& qu
   if (input.proven_ids.empty()) return read_receipts(std::nullopt);
   if (height == 0) return finish_query(ticket, make_no_certificate_error());
   if (auto error = check_proof_privacy(ticket.client, query.account_id)) return finish_query(ticket, std::move(*error));
-  dependencies_.host.prove_ids(query.account_id, std::move(input.proven_ids), std::move(read_receipts));
+  dependencies_.host.prove_ids(query.account_id, std::move(input.proven_ids),
+                               [this, ticket, read_receipts = std::move(read_receipts)](std::optional<IdProof> proof) {
+                                 proof ? read_receipts(std::move(proof))
+                                       : finish_query(ticket, make_unreadable_ids_error());
+                               });
 }
 
 TimeSource QueryServer::get_time_source() const {
@@ -217,10 +238,23 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
             });
 }
 
+void QueryServer::prefetch_and_start_query(NodeId client, const QueryRequest& request) {
+  const std::shared_ptr<const IdStore> store = dependencies_.host.get_id_store();
+  std::vector<AccountSlot> slots;
+  if (store->has_pages()) slots = list_first_slots(request.query);
+  if (store->are_pages_cached(slots)) return start_metered_query(client, request);
+  job_queue_.submit([store, slots = std::move(slots)] { store->prefetch_pages(slots); },
+                    [this, client, request] { start_metered_query(client, request); });
+}
+
 void QueryServer::start_metered_query(NodeId client, const QueryRequest& request) {
   Scheduler& scheduler = dependencies_.runtime.scheduler;
   const TimePoint start_time = scheduler.get_time();
-  start_query(client, request);
+  try {
+    start_query(client, request);
+  } catch (const IdPageError&) {
+    finish_query({client, request.request_id}, make_unreadable_ids_error());
+  }
   const TimePoint end_time = scheduler.get_time();
   TimeBudget& budget = sessions_.get_query_budget();
   budget.charge_interval(start_time, end_time);

@@ -30,6 +30,8 @@ class QueryServer {
   void send_answer(const Ticket& ticket, Answer answer);
   /// Starts the query, and pauses the queue if the time budget of queries is then exhausted.
   void start_metered_query(NodeId client, const QueryRequest& request);
+  /// Reads the pages of the query's ids on a reader thread first, unless they are cached.
+  void prefetch_and_start_query(NodeId client, const QueryRequest& request);
   void start_query(NodeId client, const QueryRequest& request);
   Answer read_accounts(const AccountsQuery& query) const;
   /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.

@@ -38,8 +38,10 @@ void ReceiptLookup::find_receipt(NodeId client, const SubmittedTransaction& tran
 void ReceiptLookup::answer_query(NodeId client, uint64_t request_id, const TransactionKey& key) {
   const Executor& executor = dependencies_.host.get_executor();
   const Height finalized_height = executor.get_finalized_height();
-  const NonceState state = NonceStateReader(executor).get_state(key);
-  if (state == NonceState::unused) {
+  const std::optional<NonceState> state = NonceStateReader(executor).find_state(key);
+  if (!state) {
+    sessions_.send_message(client, encode_answer(request_id, make_unreadable_ids_error()));
+  } else if (state == NonceState::unused) {
     sessions_.send_message(client, encode_answer(request_id, LookupAnswer{.finalized_height = finalized_height}));
   } else if (!enqueue_request(client, {key, request_id, finalized_height, state == NonceState::pending})) {
     const QueryError error = make_retryable_error("overloaded", "{} look-ups are queued", get_request_count());

@@ -7,6 +7,10 @@
 
 namespace proofledger {
 
+inline QueryError make_unreadable_ids_error() {
+  return make_retryable_error("not_ready", "the producer cannot read its stored payment ids, and is restoring them");
+}
+
 struct PaymentsLookupInput {
   BulkLookupInput transactions;
   /// The ids in the query's proof_scope.

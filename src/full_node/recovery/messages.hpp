@@ -29,8 +29,12 @@ struct SnapshotChunk {
   uint64_t transfer_id = 0;
   uint64_t chunk_index = 0;
   SnapshotInfo info;
-  /// The encodings of the next one or more accounts.
+  /// The encodings of the next accounts. The first one follows the last id bucket.
   Bytes accounts;
+  /// The encodings of the next BucketEntries.
+  Bytes id_buckets;
+
+  size_t get_size() const { return accounts.size() + id_buckets.size(); }
 };
 
 /// Ends a transfer.

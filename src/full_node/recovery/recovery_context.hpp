@@ -33,6 +33,8 @@ class RecoveryHost {
   /// Replaces the ledger with the local snapshot of the final `header`. If that is invalid, the producer removes it,
   /// loads the state that it would load at a start, and passes the error to `on_done`.
   virtual void load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) = 0;
+  /// Replaces the ledger with the state that a start would load, apart from snapshots with an unusable page of ids.
+  virtual void reload_state(Callback on_done) = 0;
   /// Queues an old final block for the outcome index.
   virtual void index_block(const CommittedBlockPtr& block) = 0;
   /// Returns the number of transactions in the blocks that await indexing.

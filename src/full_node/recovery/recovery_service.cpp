@@ -35,6 +35,7 @@ RecoveryService::RecoveryService(Dependencies dependencies)
       snapshot_server_(context_, [this](Height height) { sync_.mark_unreadable(height); }),
       results_server_(context_),
       sync_(context_, dependencies.snapshot_sync_transactions_min),
+      id_scrubber_(context_, dependencies.scrub_interval),
       history_(context_, inventory_, restorer_, dependencies.scrub_interval,
                std::bind_front(&RecoveryService::is_unrecoverable, this),
                std::bind_front(&RecoveryService::has_results_source, this)),
@@ -53,6 +54,7 @@ void RecoveryService::start_epoch() {
 
 void RecoveryService::update() {
   sync_.update();
+  id_scrubber_.update();
   pruner_.update(sync_.get_served_height());
   timestamps_.update();
   inventory_.update();
@@ -152,6 +154,7 @@ Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) 
 
 void RecoveryService::add_status(NodeStatus& status) const {
   sync_.add_status(status);
+  id_scrubber_.add_status(status);
   history_.add_status(status);
   custody_responder_.add_status(status);
   copy_counter_.add_status(status);

@@ -1,13 +1,16 @@
 #include "recovery/results_replayer.hpp"
 
+#include "history/snapshot_ids.hpp"
+
 namespace proofledger {
 namespace {
 
 constexpr unsigned step_block_count_max = 64;
+constexpr uint64_t page_cache_size = uint64_t{16} << 20;
 
 }  // namespace
 
-Result<std::optional<BlockResults>> ResultsReplayer::compute_results(Height height) {
+Result<std::optional<BlockResults>> ResultsReplayer::compute_results(Height height) try {
   if (!executor_ || executor_->get_executed_height() >= height) PROOFLEDGER_RETURN_IF_ERROR(load_accounts(height));
   for (unsigned count = 0; count < step_block_count_max; ++count) {
     const Height next_height = executor_->get_executed_height() + 1;
@@ -20,6 +23,9 @@ Result<std::optional<BlockResults>> ResultsReplayer::compute_results(Height heig
     if (next_height == height) return executed->results;
   }
   return std::nullopt;
+} catch (const IdPageError& error) {
+  executor_.reset();
+  return make_error("io_error", "{}", error.what());
 }
 
 Status ResultsReplayer::load_accounts(Height height_limit) try {
@@ -34,12 +40,15 @@ Status ResultsReplayer::load_accounts(Height height_limit) try {
   const auto chain = context_.header_store.read_header(height).and_then(
       [&](const BlockHeader& header) { return find_chain_after(context_.epochs, header); });
   PROOFLEDGER_RETURN_IF_ERROR(chain);
-  auto executor = Executor::create(**chain, height);
-  const Result<SnapshotInfo> info =
-      read_snapshot(file_system, context_.find_snapshot_path(height),
-                    [&](std::span<const Account> accounts) { executor->append_accounts(accounts); });
-  PROOFLEDGER_RETURN_IF_ERROR(info);
-  executor->set_registry(info->get_registry((*chain)->genesis));
+  auto reader = SnapshotReader::open(file_system, context_.find_snapshot_path(height));
+  PROOFLEDGER_RETURN_IF_ERROR(reader);
+  const auto pages = std::make_shared<IdPageDirectory>(file_system, context_.snapshot_directory, page_cache_size);
+  auto tries = read_snapshot_ids(*reader, pages, {});
+  PROOFLEDGER_RETURN_IF_ERROR(tries);
+  auto executor = Executor::create(**chain, height, std::make_shared<IdStore>(std::move(*tries), pages));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      reader->read_accounts([&](std::span<const Account> accounts) { executor->append_accounts(accounts); }));
+  executor->set_registry(reader->get_info().get_registry((*chain)->genesis));
   executor_ = std::move(executor);
   return {};
 } catch (const IoError& error) {

@@ -12,9 +12,9 @@ constexpr uint64_t window_chunk_count = 8;
 constexpr Duration request_interval = 2s;
 /// Leaves space for a chunk and for the blocks that arrive meanwhile.
 constexpr uint64_t available_size_min = uint64_t{128} << 20;
-constexpr uint64_t initial_nonce_allowance = uint64_t{64} << 20;
+constexpr uint64_t initial_allowance = uint64_t{64} << 20;
 constexpr uint32_t allowance_increase_count_max = 10;
-static_assert(initial_nonce_allowance << (3 * allowance_increase_count_max) >= account_size_max * UINT32_MAX);
+static_assert(initial_allowance << (3 * allowance_increase_count_max) >= account_size_max * UINT32_MAX);
 
 Duration compute_transfer_time(const SnapshotDownloader::Request& request, uint64_t size) {
   return Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(request.bytes_per_second_min);
@@ -43,7 +43,7 @@ Status check_snapshot_info(const SnapshotInfo& info, const BlockHeader& header, 
 
 uint64_t SnapshotDownloader::Request::get_size_max(uint32_t account_count) const {
   return (account_fields_size_max * account_count) +
-         (initial_nonce_allowance << (3 * std::min(oversized_download_count, allowance_increase_count_max)));
+         (initial_allowance << (3 * std::min(oversized_download_count, allowance_increase_count_max)));
 }
 
 SnapshotDownloader::SnapshotDownloader(const RecoveryContext& context)
@@ -108,9 +108,10 @@ Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
   if (chunk.chunk_index >= download_->written_chunk_count + window_chunk_count) {
     return make_error("snapshot_invalid", "chunk {} was not requested", chunk.chunk_index);
   }
-  if (download_->received_size + chunk.accounts.size() > download_->request.get_size_max(info.account_count)) {
+  const uint64_t size_max = download_->request.get_size_max(info.account_count);
+  if (download_->received_size + chunk.get_size() > size_max || info.id_entry_count > size_max / sizeof(IdEntry)) {
     return make_error("snapshot_too_large", "the snapshot of {} accounts exceeds {} bytes", info.account_count,
-                      download_->request.get_size_max(info.account_count));
+                      size_max);
   }
   if (is_overdue(download_->deadline + compute_chunk_timeout(download_->request))) {
     return make_error("timeout", "chunk {} is late", chunk.chunk_index);
@@ -122,7 +123,7 @@ void SnapshotDownloader::handle_chunk(uint32_t sender_index, SnapshotChunk chunk
   if (!is_current(sender_index, chunk.transfer_id)) return;
   if (Status status = check_chunk(chunk); !status) return finish_download(std::move(status));
   const Duration chunk_timeout = compute_chunk_timeout(download_->request);
-  const uint64_t size = chunk.accounts.size();
+  const uint64_t size = chunk.get_size();
   if (download_->received_chunk_count++ == 0) download_->deadline = context_.holder.get_time() + chunk_timeout;
   download_->received_size += size;
   received_size_total_ += size;
@@ -144,25 +145,34 @@ void SnapshotDownloader::handle_chunk(uint32_t sender_index, SnapshotChunk chunk
       });
 }
 
-Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotChunk& chunk) const try {
+Status SnapshotDownloader::open_writer(Download& download, const SnapshotInfo& info) const {
   FileSystem& file_system = context_.holder.runtime.file_system;
-  if (!download.writer) {
-    PROOFLEDGER_RETURN_IF_ERROR(
-        check_snapshot_space(file_system, context_.snapshot_directory, chunk.info.account_count));
-    download.writer = SnapshotWriter::create(
-        file_system, get_snapshot_path(context_.snapshot_directory, chunk.info.height), chunk.info);
-    download.missing_account_count = chunk.info.account_count;
+  const std::filesystem::path& directory = context_.snapshot_directory;
+  // The pages, and about a tenth for the buckets.
+  const uint64_t id_size = info.id_entry_count * (sizeof(IdEntry) + 4);
+  PROOFLEDGER_RETURN_IF_ERROR(check_snapshot_space(file_system, directory, info.account_count, id_size));
+  std::vector<uint64_t> page_files;
+  if (info.id_entry_count != 0) {
+    download.ids.emplace(file_system, directory, info, page_files.emplace_back(download.transfer_id));
   }
+  download.writer = SnapshotWriter::create(file_system, get_snapshot_path(directory, info.height), info, page_files);
+  download.missing_account_count = download.account_count = info.account_count;
+  return {};
+}
+
+Status SnapshotDownloader::write_accounts(Download& download, const SnapshotChunk& chunk) {
   std::vector<Account> accounts;
-  if (!decode_snapshot_chunk(chunk.accounts, download.missing_account_count, accounts)) {
-    return make_error("snapshot_invalid", "chunk {} is not 1 to {} valid accounts", chunk.chunk_index,
+  if ((download.ids && !download.ids->is_complete()) ||
+      !decode_snapshot_chunk(chunk.accounts, download.missing_account_count, accounts)) {
+    return make_error("snapshot_invalid", "chunk {} is not 1 to {} valid accounts after all ids", chunk.chunk_index,
                       download.missing_account_count);
   }
-  // A lying holder can raise the limit. Its file must neither fill the disk nor be loaded into memory.
+  download.writer->append_accounts(accounts);
+  // A lying holder can raise the limit. Its file must not be loaded into memory.
   if (download.request.oversized_download_count != 0) {
-    if (file_system.get_available_size(context_.snapshot_directory) < available_size_min) {
-      return make_error("disk_space_low", "{} has less than {} bytes available", context_.snapshot_directory.string(),
-                        available_size_min);
+    auto account_id = static_cast<AccountId>(download.account_count - download.missing_account_count);
+    if (download.ids) {
+      for (Account& account : accounts) account.sections = make_sections(download.ids->get_root(account_id++));
     }
     download.account_tree.append(hash_accounts(accounts));
     if (accounts.size() == download.missing_account_count &&
@@ -170,8 +180,26 @@ Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotC
       return make_error("snapshot_invalid", "the accounts do not match the state root of height {}", chunk.info.height);
     }
   }
-  download.writer->append_accounts(accounts);
   download.missing_account_count -= accounts.size();
+  return {};
+}
+
+Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotChunk& chunk) const try {
+  if (!download.writer) PROOFLEDGER_RETURN_IF_ERROR(open_writer(download, chunk.info));
+  // A lying holder can raise the limit. Its file must not fill the disk.
+  if (download.request.oversized_download_count != 0 &&
+      context_.holder.runtime.file_system.get_available_size(context_.snapshot_directory) < available_size_min) {
+    return make_error("disk_space_low", "{} has less than {} bytes available", context_.snapshot_directory.string(),
+                      available_size_min);
+  }
+  if (!chunk.id_buckets.empty()) {
+    if (!download.ids) return make_error("snapshot_invalid", "chunk {} has undeclared ids", chunk.chunk_index);
+    if (const Status status = download.ids->append_chunk(chunk.id_buckets, *download.writer); !status) {
+      return make_error("snapshot_invalid", "chunk {}: {}", chunk.chunk_index, status.error().message);
+    }
+    if (chunk.accounts.empty()) return false;
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(write_accounts(download, chunk));
   if (download.missing_account_count != 0) return false;
   download.writer->commit();
   return true;
@@ -187,10 +215,11 @@ void SnapshotDownloader::finish_download(Status status) {
         FileSystem& file_system = context_.holder.runtime.file_system;
         const bool is_committed = download->writer && download->missing_account_count == 0;
         download->writer.reset();
-        remove_temporary_snapshots(file_system, context_.snapshot_directory);
+        download->ids.reset();
         // A file that nobody will verify must not be advertised later.
         const auto path = get_snapshot_path(context_.snapshot_directory, download->request.header.height);
         if (is_committed && !is_complete && file_system.exists(path)) file_system.remove_file(path);
+        remove_temporary_snapshots(file_system, context_.snapshot_directory);
       },
       [download, status = std::move(status)] { download->request.on_done(status); });
 }

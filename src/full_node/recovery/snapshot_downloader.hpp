@@ -1,6 +1,7 @@
 #pragma once
 
 #include "crypto/merkle.hpp"
+#include "recovery/id_download.hpp"
 #include "recovery/recovery_context.hpp"
 
 namespace proofledger {
@@ -23,9 +24,9 @@ class SnapshotDownloader {
     /// Fails with "snapshot_invalid" only if the holder sent what no honest one does.
     std::function<void(const Status&)> on_done;
 
-    /// An account takes 64 bytes, and more only for gaps among its nonces. Nothing proves their size in advance, so the
-    /// allowance for them starts at 64 MiB and grows eightfold with each download that exceeds it, until any valid
-    /// state fits.
+    /// An account takes 64 bytes, and more only for ids and gaps among its nonces. Nothing proves their size in
+    /// advance, so the allowance for them starts at 64 MiB and grows eightfold with each download that exceeds it,
+    /// until any valid state fits.
     uint64_t get_size_max(uint32_t account_count) const;
   };
 
@@ -52,6 +53,8 @@ class SnapshotDownloader {
 
     // Used only by jobs of queue_.
     std::unique_ptr<SnapshotWriter> writer;
+    std::optional<IdDownload> ids;
+    uint32_t account_count = 0;
     size_t missing_account_count = 0;
     MerkleFrontier account_tree;
     bool has_failed = false;
@@ -62,6 +65,10 @@ class SnapshotDownloader {
   bool is_current(uint32_t sender_index, uint64_t transfer_id) const;
   void request_chunks() const;
   Status check_chunk(const SnapshotChunk& chunk) const;
+  /// Blocking.
+  Status open_writer(Download& download, const SnapshotInfo& info) const;
+  /// Blocking.
+  static Status write_accounts(Download& download, const SnapshotChunk& chunk);
   /// Returns true if the snapshot is complete. Blocking.
   Result<bool> write_chunk(Download& download, const SnapshotChunk& chunk) const;
   void finish_download(Status status);

@@ -64,6 +64,7 @@ void SnapshotServer::send_chunk(uint32_t peer_index, const TransferPtr& transfer
       [this, peer_index, transfer](const Result<SharedBytes>& message) {
         is_reading_ = false;
         if (message && *message && context_.holder.peers.send(peer_index, Channel::snapshot, *message)) return;
+        if (!message) report_page_failure(*transfer);
         finish_transfer(transfer);
         if (message) return;
         context_.holder.runtime.logger.warn("cannot serve a snapshot: {}", message.error().message);
@@ -83,23 +84,46 @@ Result<SharedBytes> SnapshotServer::read_chunk(Transfer& transfer, Height height
     auto reader = SnapshotReader::open(file_system, path);
     if (!reader) return remove_if_corrupt(reader.error());
     transfer.reader = std::move(*reader);
+    transfer.page_directory = std::make_shared<IdPageDirectory>(file_system, context_.snapshot_directory, 0);
+    auto bucket_reader = SnapshotBucketReader::open(*transfer.reader, transfer.page_directory);
+    if (!bucket_reader) return remove_if_corrupt(bucket_reader.error());
+    transfer.bucket_reader = std::move(*bucket_reader);
   }
   chunk.info = transfer.reader->get_info();
-  while (chunk.accounts.size() < transfer_chunk_size && !transfer.reader->is_at_end()) {
+  Writer id_buckets;
+  while (id_buckets.get_bytes().size() < transfer_chunk_size && !transfer.bucket_reader->is_at_end()) {
+    const auto bucket = transfer.bucket_reader->read_entries();
+    if (!bucket) return remove_if_corrupt(bucket.error());
+    id_buckets.write(*bucket);
+  }
+  chunk.id_buckets = std::move(id_buckets).take_bytes();
+  while (chunk.get_size() < transfer_chunk_size && !transfer.reader->is_at_end()) {
     const auto accounts = transfer.reader->read_chunk();
     if (!accounts) return remove_if_corrupt(accounts.error());
     chunk.accounts.insert(chunk.accounts.end(), accounts->begin(), accounts->end());
   }
-  return chunk.accounts.empty() ? nullptr : encode_shared<RecoveryMessage>(std::move(chunk));
+  return chunk.get_size() == 0 ? nullptr : encode_shared<RecoveryMessage>(std::move(chunk));
 } catch (const IoError& error) {
   // Pruning can remove the file at any time.
   return make_error("io_error", "{}", error.what());
 }
 
+void SnapshotServer::report_page_failure(const Transfer& transfer) const {
+  const std::shared_ptr<IdPageDirectory>& current = context_.pipeline.get_id_store()->get_page_directory();
+  if (current && transfer.page_directory && transfer.page_directory->has_failed()) {
+    current->report_failure(transfer.page_directory->get_failure_message());
+  }
+}
+
 void SnapshotServer::finish_transfer(const TransferPtr& transfer) {
   if (std::exchange(transfer->is_finished, true) || transfer->next_chunk_index == 0) return;
   // Closing a pruned file frees its blocks, which takes too long for the protocol thread.
-  queue_.submit([transfer] { transfer->reader.reset(); }, [] {});
+  queue_.submit(
+      [transfer] {
+        transfer->bucket_reader.reset();
+        transfer->reader.reset();
+      },
+      [] {});
 }
 
 }  // namespace proofledger

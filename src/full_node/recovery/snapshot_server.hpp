@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/snapshot_ids.hpp"
 #include "recovery/recovery_context.hpp"
 
 namespace proofledger {
@@ -20,8 +21,10 @@ class SnapshotServer {
     /// The transfer ends at this time unless a chunk is sent or requested.
     TimePoint deadline;
     bool is_finished = false;
-    /// Used only by jobs of queue_.
+    // Used only by jobs of queue_.
     std::optional<SnapshotReader> reader;
+    std::shared_ptr<IdPageDirectory> page_directory;
+    std::optional<SnapshotBucketReader> bucket_reader;
   };
   using TransferPtr = std::shared_ptr<Transfer>;
 
@@ -30,6 +33,8 @@ class SnapshotServer {
   void send_chunk(uint32_t peer_index, const TransferPtr& transfer);
   /// Returns null after the last chunk. Blocking.
   Result<SharedBytes> read_chunk(Transfer& transfer, Height height, SnapshotChunk chunk) const;
+  /// Passes on the failure of a page that the current state may use too.
+  void report_page_failure(const Transfer& transfer) const;
   void finish_transfer(const TransferPtr& transfer);
 
   const RecoveryContext& context_;

@@ -1,5 +1,7 @@
 #include "recovery/snapshot_sync.hpp"
 
+#include "ids/id_page_file.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -144,8 +146,10 @@ Height SnapshotSync::find_local_height(Height height_max) const {
 void SnapshotSync::update() {
   downloader_.update();
   // The state need not be current: that takes a new final block, which may need the holder that awaits the snapshot.
-  if (!is_active_ && context_.pipeline.has_state()) request_required_snapshot();
+  const bool has_failed_state = context_.pipeline.get_id_store()->has_failed();
+  if (!is_active_ && context_.pipeline.has_state() && !has_failed_state) request_required_snapshot();
   if (is_active_ || context_.holder.get_time() < next_attempt_time_ || context_.host.is_writing_snapshot()) return;
+  if (has_failed_state) return replace_failed_state();
   if (!context_.pipeline.has_state()) return download_genesis_accounts();
   if (const auto height = find_height_to_check()) return start_snapshot_check(*height);
   const auto final_height = context_.host.find_final_height();
@@ -161,6 +165,23 @@ void SnapshotSync::update() {
   }
   if (is_replay_stalled()) replayed_height_ = 0;
   if (const auto candidate = find_candidate(*final_height)) evaluate_candidate(*candidate);
+}
+
+void SnapshotSync::replace_failed_state() {
+  is_active_ = true;
+  context_.holder.runtime.logger.warn("replacing the ledger state, because {}",
+                                      context_.pipeline.get_id_store()->get_page_directory()->get_failure_message());
+  const auto on_done = [this] {
+    ++replaced_state_count_;
+    // The newer snapshots are corrupt and removed, or unreadable.
+    for (const Height height : local_heights_) {
+      if (height > context_.pipeline.get_finalized_height()) mark_unreadable(height);
+    }
+    replayed_height_ = 0;
+    finish_attempt(0s);
+  };
+  // The producer's update, which has called this, continues with the old state.
+  context_.holder.runtime.scheduler.schedule(0s, [this, on_done] { context_.host.reload_state(on_done); });
 }
 
 bool SnapshotSync::is_replay_stalled() const {
@@ -201,8 +222,10 @@ std::optional<SnapshotSync::Candidate> SnapshotSync::find_candidate(Height final
 void SnapshotSync::evaluate_candidate(const Candidate& candidate) {
   is_active_ = true;
   const uint64_t account_count = context_.pipeline.get_executor().get_account_count();
+  const std::shared_ptr<IdPageDirectory>& pages = context_.pipeline.get_id_store()->get_page_directory();
+  const uint64_t record_count = account_count + (pages ? pages->get_file_size_total() / sizeof(IdEntry) : 0);
   uint64_t cost_min =
-      transaction_count_min_ != 0 ? transaction_count_min_ : std::max(derived_transaction_count_min, account_count / 4);
+      transaction_count_min_ != 0 ? transaction_count_min_ : std::max(derived_transaction_count_min, record_count / 4);
   if (is_replay_stalled()) cost_min = 0;
   using Decision = Result<std::optional<BlockHeader>>;
   run_job(
@@ -242,7 +265,7 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
     ++failed_count_;
     if (code == "timeout") record_timeout(peer_index);
     const bool is_disk_failure = code == "io_error" || code == "disk_space_low";
-    // The genesis accounts have no nonce data.
+    // The genesis accounts have no nonce data and no ids.
     if (code == "snapshot_too_large" && header.height != 0) {
       ++oversized_download_count_;
     } else if (code == "snapshot_invalid" || code == "snapshot_too_large") {
@@ -302,6 +325,7 @@ void SnapshotSync::finish_attempt(Duration delay) {
 
 void SnapshotSync::add_status(NodeStatus& status) const {
   status.numbers["snapshot_height"] = get_served_height();
+  status.numbers["id_store_failures_total"] = replaced_state_count_;
   status.numbers["snapshot_syncs_total"] = loaded_count_;
   status.numbers["snapshot_sync_failures_total"] = failed_count_;
   status.numbers["snapshot_downloaded_bytes_total"] = downloader_.get_received_size_total();

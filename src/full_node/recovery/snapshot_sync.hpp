@@ -49,6 +49,8 @@ class SnapshotSync {
   void request_required_snapshot();
   /// For a producer without a state, because its genesis accounts are corrupt.
   void download_genesis_accounts();
+  /// For a state whose id store has failed. It continues from an intact snapshot or the genesis, like any that lags.
+  void replace_failed_state();
   bool is_replay_stalled() const;
   bool can_skip_to(Height height, Height final_height) const;
   std::optional<Candidate> find_candidate(Height final_height) const;
@@ -90,6 +92,7 @@ class SnapshotSync {
   TimePoint next_attempt_time_ = TimePoint::min();
   uint64_t loaded_count_ = 0;
   uint64_t failed_count_ = 0;
+  uint64_t replaced_state_count_ = 0;
   uint32_t oversized_download_count_ = 0;
   /// This holder writes snapshots until it serves one of at least this height.
   Height required_height_ = 0;

@@ -10,6 +10,8 @@ Pipeline::Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(c
       commit_queue_(scheduler.create_job_queue("commit", 1)),
       executor_(std::move(state.executor)),
       committer_(std::move(state.committer)),
+      id_store_(std::move(state.id_store)),
+      prefetcher_(scheduler),
       on_committed_(std::move(on_committed)),
       finalized_header_(state.header),
       committed_height_(state.header.height),
@@ -105,15 +107,18 @@ void Pipeline::replace_state(std::unique_ptr<Executor> empty_executor, std::func
   is_replacing_state_ = true;
   run_job(
       commit_queue_,
-      [this, old_executor = std::exchange(executor_, std::move(empty_executor)), load = std::move(load)]() mutable {
+      [this, old_executor = std::exchange(executor_, std::move(empty_executor)),
+       old_ids = std::exchange(id_store_, std::make_shared<IdStore>()), load = std::move(load)]() mutable {
         old_executor.reset();
         committer_.reset();
+        old_ids.reset();
         LedgerState state = load();
         committer_ = std::move(state.committer);
         return state;
       },
       [this, on_done = std::move(on_done)](LedgerState state) {
         executor_ = std::move(state.executor);
+        id_store_ = std::move(state.id_store);
         finalized_header_ = state.header;
         committed_height_ = commit_requested_height_ = state.header.height;
         is_replacing_state_ = false;
@@ -139,11 +144,29 @@ void Pipeline::prove_finalized_account(AccountId account_id, Nonce first_nonce,
 }
 
 void Pipeline::prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids,
-                                   std::function<void(IdProof)> on_done) {
+                                   std::function<void(std::optional<IdProof>)> on_done) {
   run_job(
       commit_queue_,
-      [this, account_id, ids = std::move(ids)] { return committer_->prove_finalized_ids(account_id, ids); },
+      [this, account_id, ids = std::move(ids)]() -> std::optional<IdProof> {
+        try {
+          return committer_->prove_finalized_ids(account_id, ids);
+        } catch (const IdPageError&) {
+          return std::nullopt;
+        }
+      },
       std::move(on_done));
+}
+
+void Pipeline::pin_finalized_ids(std::function<void(const Hash&, IdTries)> on_done) {
+  run_job(
+      commit_queue_,
+      [this, id_store = id_store_] {
+        return std::pair(compute_tree_root(committer_->prove_finalized_account(0, /*first_nonce=*/0)).value(),
+                         id_store->pin_tries());
+      },
+      [on_done = std::move(on_done)](std::pair<Hash, IdTries> pinned) {
+        on_done(pinned.first, std::move(pinned.second));
+      });
 }
 
 BlockKey Pipeline::get_key(Height height) const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "execution/id_prefetcher.hpp"
 #include "ledger/committer.hpp"
 #include "ordering/manifest.hpp"
 #include "runtime/runtime.hpp"
@@ -15,6 +16,8 @@ struct LedgerState {
   BlockHeader header;
   std::unique_ptr<Executor> executor;
   std::unique_ptr<Committer> committer;
+  /// The store of both.
+  std::shared_ptr<IdStore> id_store = std::make_shared<IdStore>();
 };
 
 /// An executed block that the pipeline has not finalized.
@@ -37,6 +40,10 @@ class Pipeline {
   /// Calls `on_committed` for each block, by ascending height, when its header is known.
   Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(const BlockHeader&)> on_committed);
 
+  /// Must return true before a block is executed. See IdPrefetcher::prepare_block().
+  bool prefetch_ids(const OrderedBlock& block, const Callback& on_done) {
+    return prefetcher_.prepare_block(id_store_, block.block, on_done);
+  }
   /// `block` must be the child of the executed tip. See Executor::replay_block() for `next_membership_hash`.
   void execute_block(OrderedBlockPtr block, const std::optional<Hash>& next_membership_hash = std::nullopt);
   /// Like execute_block(), but on another thread; see Executor::start_block(). Calls `on_ready` when finish_block() has
@@ -61,7 +68,11 @@ class Pipeline {
   void build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done);
   void compute_checkpoint(Height height, uint32_t transaction_index, std::function<void(Checkpoint)> on_done);
   void prove_finalized_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done);
-  void prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done);
+  /// Passes nothing to `on_done` if a page of ids cannot be read.
+  void prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids,
+                           std::function<void(std::optional<IdProof>)> on_done);
+  /// Passes the root of the account tree, and the ids, of the current finalized height to `on_done`.
+  void pin_finalized_ids(std::function<void(const Hash&, IdTries)> on_done);
 
   Height get_finalized_height() const { return finalized_header_.height; }
   Height get_committed_height() const { return committed_height_; }
@@ -86,6 +97,7 @@ class Pipeline {
   /// False while the state is replaced, and if the producer started without one. No block may then be executed.
   bool has_state() const { return executor_->get_account_count() != 0; }
   Executor& get_executor() const { return *executor_; }
+  const std::shared_ptr<IdStore>& get_id_store() const { return id_store_; }
 
  private:
   void append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed);
@@ -96,6 +108,8 @@ class Pipeline {
   std::unique_ptr<Executor> executor_;
   /// Used only by jobs of commit_queue_.
   std::unique_ptr<Committer> committer_;
+  std::shared_ptr<IdStore> id_store_;
+  IdPrefetcher prefetcher_;
   std::function<void(const BlockHeader&)> on_committed_;
   BlockHeader finalized_header_;
   uint64_t finalized_transaction_total_ = 0;

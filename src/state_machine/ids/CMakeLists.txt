@@ -1,1 +1,1 @@
-add_module(ids proofledger_chain proofledger_runtime)
+add_module(ids proofledger_chain proofledger_runtime proofledger_storage PkgConfig::xxhash)

@@ -30,8 +30,9 @@ struct AttemptStates {
     uint64_t& word = words[index / 32];
     word = (word & ~(uint64_t{3} << (index % 32 * 2))) | (uint64_t{static_cast<uint8_t>(state)} << (index % 32 * 2));
   }
-  /// A state that both objects use must be equal in both.
+  // For the next two, a state that both objects use must be equal in both.
   void add_states(const AttemptStates& other) { words = {words[0] | other.words[0], words[1] | other.words[1]}; }
+  void remove_states(const AttemptStates& other) { words = {words[0] & ~other.words[0], words[1] & ~other.words[1]}; }
   bool is_unused() const { return (words[0] | words[1]) == 0; }
 
   bool operator==(const AttemptStates&) const = default;

@@ -1,36 +1,31 @@
 #pragma once
 
-#include "ids/id_entry.hpp"
+#include <memory>
+
 #include "runtime/file_system.hpp"
 
 namespace proofledger {
 
-/// A page of ids is unreadable or corrupt. The call that throws it has changed nothing.
+/// A page of ids cannot be used. The call that throws it has changed no state of an id.
 class IdPageError : public IoError {
  public:
   using IoError::IoError;
 };
 
-/// Immutable entries on disk.
-struct IdPageLocation {
-  uint64_t offset = 0;
-  uint64_t checksum = 0;
-  uint32_t entry_count = 0;
-};
-
-/// A file of pages. Thread-safe.
-class IdPageSource {
+/// The page was read and is wrong, or its file is missing. Unlike a failed read, that is never transient.
+class CorruptIdPageError : public IdPageError {
  public:
-  virtual ~IdPageSource() = default;
-
-  /// Blocks unless the page is cached. Throws IdPageError.
-  virtual std::shared_ptr<const IdEntries> read_page(const IdPageLocation& location) = 0;
+  using IdPageError::IdPageError;
 };
 
+class IdPageFile;
+
+/// Immutable entries on disk.
 struct IdPage {
   /// Null if there is no page.
-  std::shared_ptr<IdPageSource> source;
-  IdPageLocation location;
+  std::shared_ptr<IdPageFile> file;
+  uint64_t offset = 0;
+  uint8_t entry_count = 0;
 };
 
 }  // namespace proofledger

@@ -1,5 +1,7 @@
 #include "ids/id_store.hpp"
 
+#include "ids/id_page_file.hpp"
+
 namespace proofledger {
 
 const IdNodePtr& IdTries::get_root(AccountId account_id) const {
@@ -35,6 +37,26 @@ IdTries IdTries::create_copy() {
   return copy;
 }
 
+IdBucketPtr IdBucketCursor::advance(const IdTries& tries) {
+  IdBucketPtr bucket = find_next_id_bucket(tries.get_root(account_id_), previous_bits_);
+  if (!bucket) {
+    const std::optional<AccountId> next_id = tries.find_next_account(uint64_t{account_id_} + 1);
+    if (!next_id) return nullptr;
+    account_id_ = *next_id;
+    bucket = find_next_id_bucket(tries.get_root(account_id_), std::nullopt);
+  }
+  previous_bits_ = bucket->prefix.bits;
+  return bucket;
+}
+
+bool IdStore::has_pages() const {
+  return page_directory_ && page_directory_->get_file_size_total() != 0;
+}
+
+bool IdStore::has_failed() const {
+  return page_directory_ && page_directory_->has_failed();
+}
+
 IdNodePtr IdStore::get_root(AccountId account_id) const {
   const std::lock_guard lock(mutex_);
   return tries_.get_root(account_id);
@@ -45,13 +67,36 @@ IdTries IdStore::pin_tries() {
   return tries_.create_copy();
 }
 
-void IdStore::prefetch_pages(std::span<const AccountSlot> slots) const {
-  for (const auto& [account_id, slot] : slots) {
-    const IdNodePtr root = get_root(account_id);
-    const IdBucket* bucket = find_id_bucket(root, slot);
-    if (bucket == nullptr) continue;
-    if (const IdPage page = bucket->get_page(); page.source) page.source->read_page(page.location);
+IdPage IdStore::find_page(const AccountSlot& key) const {
+  const IdNodePtr root = get_root(key.account_id);
+  const IdBucket* bucket = find_id_bucket(root, key.slot);
+  return bucket == nullptr ? IdPage() : bucket->get_page();
+}
+
+bool IdStore::are_pages_cached(std::span<const AccountSlot> slots) const {
+  return std::ranges::all_of(slots, [this](const AccountSlot& key) {
+    const IdPage page = find_page(key);
+    return !page.file || page.file->is_page_cached(page.offset);
+  });
+}
+
+void IdStore::prefetch_pages(std::span<const AccountSlot> slots) const try {
+  for (const AccountSlot& key : slots) {
+    if (const IdPage page = find_page(key); page.file) page.file->read_cached_page(page.offset, page.entry_count);
   }
+} catch (const IdPageError&) {
+  return;
+}
+
+bool IdStore::scrub_pages(IdBucketCursor& cursor, size_t bucket_count) const {
+  for (size_t count = 0; count < bucket_count; ++count) {
+    std::unique_lock lock(mutex_);
+    const IdBucketPtr bucket = cursor.advance(tries_);
+    lock.unlock();
+    if (!bucket) return false;
+    if (const IdPage page = bucket->get_page(); page.file) page.file->read_page(page.offset, page.entry_count);
+  }
+  return true;
 }
 
 }  // namespace proofledger

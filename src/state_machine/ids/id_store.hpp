@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 
 #include "chain/outcome.hpp"
@@ -39,11 +40,34 @@ class IdTries {
   std::vector<bool> is_exclusive_;
 };
 
+class IdPageDirectory;
+
+/// Visits the buckets by ascending account and slot. The tries may change between calls.
+class IdBucketCursor {
+ public:
+  /// Returns the next bucket, or null after the last one.
+  IdBucketPtr advance(const IdTries& tries);
+  /// Returns the account of the last returned bucket.
+  AccountId get_account_id() const { return account_id_; }
+
+ private:
+  AccountId account_id_ = 0;
+  std::optional<IdSlot> previous_bits_;
+};
+
 /// The finalized ids of one ledger state. Its executor reads them through an IdView, and its committer advances them
-/// through the only IdTrieView. Thread-safe. It has no files of its own: snapshots move its buffers to pages.
+/// through the only IdTrieView. Thread-safe. An IdFlush moves its buffers to pages.
 class IdStore {
  public:
-  explicit IdStore(IdTries tries = {}) : tries_(std::move(tries)) {}
+  /// Without a `page_directory`, all ids stay in memory.
+  explicit IdStore(IdTries tries = {}, std::shared_ptr<IdPageDirectory> page_directory = nullptr)
+      : page_directory_(std::move(page_directory)), tries_(std::move(tries)) {}
+
+  const std::shared_ptr<IdPageDirectory>& get_page_directory() const { return page_directory_; }
+  /// Returns false if no read can block or fail.
+  bool has_pages() const;
+  /// Returns true once a read of a page has failed. The holder must then replace this state.
+  bool has_failed() const;
 
   IdNodePtr get_root(AccountId account_id) const;
   /// Returns 0 until a block has been finalized.
@@ -51,13 +75,21 @@ class IdStore {
   /// Returns the current state, which later blocks do not change.
   IdTries pin_tries();
 
+  /// Returns true if reading the states of `slots` would not block now.
+  bool are_pages_cached(std::span<const AccountSlot> slots) const;
   /// Loads the pages of `slots` into the cache, so that reading and setting their states does not block. Blocking.
-  /// Throws IdPageError.
+  /// It stops at a failed read, after which has_failed() holds.
   void prefetch_pages(std::span<const AccountSlot> slots) const;
+  /// Reads the pages of the next `bucket_count` buckets from their files. Returns false after the last bucket.
+  /// Blocking. Throws IdPageError.
+  bool scrub_pages(IdBucketCursor& cursor, size_t bucket_count) const;
 
  private:
   friend class IdTrieView;
 
+  IdPage find_page(const AccountSlot& key) const;
+
+  std::shared_ptr<IdPageDirectory> page_directory_;
   mutable std::mutex mutex_;
   /// Only the IdTrieView's thread changes a root, so that thread reads them without the mutex.
   IdTries tries_;

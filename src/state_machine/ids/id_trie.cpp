@@ -1,6 +1,6 @@
 #include "ids/id_trie.hpp"
 
-#include <mutex>
+#include "ids/id_page_file.hpp"
 
 namespace proofledger {
 namespace {
@@ -13,33 +13,103 @@ static_assert(id_bucket_entry_count_max <= UINT8_MAX);
   return std::unique_lock(mutexes[bucket.hash.bytes[0] % mutexes.size()]);
 }
 
+IdEntries merge_page(const IdBucket& bucket, IdEntrySpan page_entries, IdEntrySpan buffer) {
+  return merge_entries(select_by_prefix(page_entries, bucket.prefix), buffer);
+}
+
+/// Calls `visit` for each bucket whose prefix starts with `prefix`, or is the start of it.
+template <typename Visitor>
+void visit_overlapping_buckets(const IdNode& node, const IdPrefix& prefix, const Visitor& visit) {
+  if (!node.prefix.starts_with(prefix) && !prefix.starts_with(node.prefix)) return;
+  const IdBranch* branch = get_branch(node);
+  if (branch == nullptr) return visit(static_cast<const IdBucket&>(node));
+  for (const bool bit : {false, true}) {
+    if (prefix.length <= node.prefix.length || get_slot_bit(prefix.bits, node.prefix.length) == bit) {
+      visit_overlapping_buckets(*branch->children[bit ? 1 : 0], prefix, visit);
+    }
+  }
+}
+
 /// `entries` are the union of `buffer` and the matching entries of `page`.
 IdNodePtr build_subtree(IdEntrySpan entries, const IdPage& page, IdEntrySpan buffer) {
-  const IdPrefix prefix = compute_common_prefix(entries);
   if (entries.size() <= id_bucket_entry_count_max) {
-    const bool needs_page = page.source && !std::ranges::equal(entries, buffer);
+    const bool needs_page = page.file && !std::ranges::equal(entries, buffer);
     return std::make_shared<const IdBucket>(
-        IdNode{hash_id_subtree(entries), prefix, static_cast<uint8_t>(entries.size())},
-        IdBucket::Storage{needs_page ? page : IdPage(), {buffer.begin(), buffer.end()}});
+        create_bucket_node(entries), IdBucket::Storage{needs_page ? page : IdPage(), {buffer.begin(), buffer.end()}});
   }
+  const IdPrefix prefix = compute_common_prefix(entries);
   const auto halves = split_entries(entries, prefix);
   const auto buffers = split_entries(buffer, prefix);
   return create_id_branch(prefix, build_subtree(halves[0], page, buffers[0]),
                           build_subtree(halves[1], page, buffers[1]));
 }
 
-PartialIdTrie::Node extract_node(const IdNode& node, std::span<const IdSlot> slots) {
-  if (slots.empty()) return {.hidden_hash = node.hash};
+/// The parts of a batch that need different subtrees.
+using SubtreeTasks = std::vector<std::function<void()>>;
+
+/// Enough to outweigh the start of a task. A smaller batch stays on the calling thread.
+constexpr size_t task_slot_count_max = 32;
+
+void run_subtree_tasks(const SubtreeTasks& tasks, WorkerPool& workers) {
+  workers.run_tasks(tasks.size(), [&](size_t index) { tasks[index](); });
+}
+
+/// Sets `partial`. With `tasks`, it leaves the subtrees with few slots to them.
+void extract_node(const IdNode& node, std::span<const IdSlot> slots, PartialIdTrie::Node& partial,
+                  SubtreeTasks* tasks) {
   const IdBranch* branch = get_branch(node);
-  if (branch == nullptr) {
-    return PartialIdTrie::Node::from_entries(static_cast<const IdBucket&>(node).read_entries(), slots);
+  if (slots.empty()) {
+    partial.hidden_hash = node.hash;
+  } else if (tasks != nullptr && slots.size() <= task_slot_count_max) {
+    tasks->emplace_back([&node, slots, &partial] { extract_node(node, slots, partial, nullptr); });
+  } else if (branch == nullptr) {
+    const auto& bucket = static_cast<const IdBucket&>(node);
+    partial = PartialIdTrie::Node::from_entries(bucket.read_entries(bucket.get_storage()), slots);
+  } else {
+    partial.prefix = node.prefix;
+    partial.children.resize(2);
+    for (const size_t side : {0, 1}) {
+      extract_node(*branch->children[side], select_by_prefix(slots, node.prefix.append_bit(side == 1)),
+                   partial.children[side], tasks);
+    }
   }
-  PartialIdTrie::Node partial{.prefix = node.prefix};
-  for (const bool bit : {false, true}) {
-    partial.children.push_back(
-        extract_node(*branch->children[bit ? 1 : 0], select_by_prefix(slots, node.prefix.append_bit(bit))));
+}
+
+void hash_branch(IdBranch& branch) {
+  branch.hash = hash_id_branch(branch.prefix, branch.children[0]->hash, branch.children[1]->hash);
+}
+
+struct DeferredUpdates {
+  SubtreeTasks tasks;
+  /// They are hashed after the tasks. Children precede their parents.
+  std::vector<IdBranch*> branches;
+};
+
+/// Replaces `node` by its new version. With `deferred`, it leaves the subtrees with few entries to its tasks.
+void update_node(IdNodePtr& node, IdEntrySpan entries, DeferredUpdates* deferred) {
+  if (entries.empty()) return;
+  if (deferred != nullptr && entries.size() <= task_slot_count_max) {
+    deferred->tasks.emplace_back([&node, entries] { update_node(node, entries, nullptr); });
+  } else if (!node) {
+    node = build_subtree(entries, {}, entries);
+  } else if (const IdBranch* old_branch = get_branch(*node); old_branch == nullptr) {
+    const auto& bucket = static_cast<const IdBucket&>(*node);
+    const IdBucket::Storage storage = bucket.get_storage();
+    node = build_subtree(merge_entries(bucket.read_entries(storage), entries), storage.page,
+                         merge_entries(storage.buffer, entries));
+  } else {
+    const auto branch = std::make_shared<IdBranch>();
+    branch->prefix = node->prefix.truncate_to_match(entries.front().slot).truncate_to_match(entries.back().slot);
+    if (branch->prefix.length == node->prefix.length) {
+      branch->children = old_branch->children;
+    } else {
+      branch->children[get_slot_bit(node->prefix.bits, branch->prefix.length) ? 1 : 0] = node;
+    }
+    const auto halves = split_entries(entries, branch->prefix);
+    for (const size_t side : {0, 1}) update_node(branch->children[side], halves[side], deferred);
+    deferred == nullptr ? hash_branch(*branch) : deferred->branches.push_back(branch.get());
+    node = branch;
   }
-  return partial;
 }
 
 }  // namespace
@@ -50,14 +120,19 @@ AttemptStates IdBucket::read_states(const IdSlot& slot) const {
   AttemptStates states = find_states(storage_.buffer, slot);
   const IdPage page = storage_.page;
   lock.unlock();
-  if (page.source) states.add_states(find_states(*page.source->read_page(page.location), slot));
+  if (page.file) states.add_states(find_states(*page.file->read_cached_page(page.offset, page.entry_count), slot));
   return states;
 }
 
 IdEntries IdBucket::read_entries(const Storage& storage) const {
-  if (!storage.page.source) return storage.buffer;
-  const auto page_entries = storage.page.source->read_page(storage.page.location);
-  return merge_entries(select_by_prefix<IdEntry>(*page_entries, prefix), storage.buffer);
+  const IdPage& page = storage.page;
+  if (!page.file) return storage.buffer;
+  return merge_page(*this, *page.file->read_cached_page(page.offset, page.entry_count), storage.buffer);
+}
+
+IdEntries IdBucket::read_uncached_entries() const {
+  auto [page, buffer] = get_storage();
+  return page.file ? merge_page(*this, page.file->read_page(page.offset, page.entry_count), buffer) : std::move(buffer);
 }
 
 IdBucket::Storage IdBucket::get_storage() const {
@@ -70,15 +145,24 @@ IdPage IdBucket::get_page() const {
   return storage_.page;
 }
 
-void IdBucket::replace_storage(IdPage page) const {
-  Storage storage{.page = std::move(page)};
+void IdBucket::replace_page(const IdPage& page, IdEntrySpan written_states) const {
   const auto lock = lock_storage(*this);
-  std::swap(storage_, storage);
+  IdEntries buffer;
+  for (IdEntry entry : storage_.buffer) {
+    entry.states.remove_states(find_states(written_states, entry.slot));
+    if (!entry.states.is_unused()) buffer.push_back(entry);
+  }
+  if (storage_.page.file || buffer != storage_.buffer) storage_ = {page, std::move(buffer)};
+}
+
+IdNode create_bucket_node(IdEntrySpan entries) {
+  return {hash_id_subtree(entries), compute_common_prefix(entries), static_cast<uint8_t>(entries.size())};
 }
 
 IdNodePtr create_id_branch(const IdPrefix& prefix, IdNodePtr left, IdNodePtr right) {
-  const Hash hash = hash_id_branch(prefix, left->hash, right->hash);
-  return std::make_shared<const IdBranch>(IdBranch{{hash, prefix}, {std::move(left), std::move(right)}});
+  const auto branch = std::make_shared<IdBranch>(IdBranch{{.prefix = prefix}, {std::move(left), std::move(right)}});
+  hash_branch(*branch);
+  return branch;
 }
 
 const IdBucket* find_id_bucket(const IdNodePtr& root, const IdSlot& slot) {
@@ -91,35 +175,47 @@ const IdBucket* find_id_bucket(const IdNodePtr& root, const IdSlot& slot) {
   return static_cast<const IdBucket*>(node);
 }
 
+IdBucketPtr find_next_id_bucket(const IdNodePtr& root, const std::optional<IdSlot>& previous_bits) {
+  if (!root) return nullptr;
+  const IdBranch* branch = get_branch(*root);
+  if (branch == nullptr) {
+    return previous_bits < root->prefix.bits ? std::static_pointer_cast<const IdBucket>(root) : nullptr;
+  }
+  IdBucketPtr bucket;
+  if (previous_bits < root->prefix.append_bit(true).bits)
+    bucket = find_next_id_bucket(branch->children[0], previous_bits);
+  return bucket ? bucket : find_next_id_bucket(branch->children[1], previous_bits);
+}
+
+// Buckets split, but never merge. So what an overlapping bucket has in its page is among the entries of `written`.
+void adopt_id_page(const IdNode& root, const IdBucket& written, const IdPage& page) {
+  const IdEntries written_states = written.get_storage().buffer;
+  visit_overlapping_buckets(root, written.prefix,
+                            [&](const IdBucket& bucket) { bucket.replace_page(page, written_states); });
+}
+
 AttemptStates read_id_states(const IdNodePtr& root, const IdSlot& slot) {
   const IdBucket* bucket = find_id_bucket(root, slot);
   return bucket == nullptr ? AttemptStates() : bucket->read_states(slot);
 }
 
-IdNodePtr add_id_entries(const IdNodePtr& root, IdEntrySpan entries) {
-  if (entries.empty()) return root;
-  if (!root) return build_subtree(entries, {}, entries);
-  const IdBranch* branch = get_branch(*root);
-  if (branch == nullptr) {
-    const auto& bucket = static_cast<const IdBucket&>(*root);
-    const IdBucket::Storage storage = bucket.get_storage();
-    return build_subtree(merge_entries(bucket.read_entries(storage), entries), storage.page,
-                         merge_entries(storage.buffer, entries));
-  }
-  const IdPrefix prefix = root->prefix.truncate_to_match(entries.front().slot).truncate_to_match(entries.back().slot);
-  std::array<IdNodePtr, 2> children;
-  if (prefix.length == root->prefix.length) {
-    children = branch->children;
-  } else {
-    children[get_slot_bit(root->prefix.bits, prefix.length) ? 1 : 0] = root;
-  }
-  const auto halves = split_entries(entries, prefix);
-  IdNodePtr left = add_id_entries(children[0], halves[0]);
-  return create_id_branch(prefix, std::move(left), add_id_entries(children[1], halves[1]));
+IdNodePtr add_id_entries(const IdNodePtr& root, IdEntrySpan entries, WorkerPool& workers) {
+  IdNodePtr new_root = root;
+  DeferredUpdates deferred;
+  update_node(new_root, entries, &deferred);
+  run_subtree_tasks(deferred.tasks, workers);
+  for (IdBranch* branch : deferred.branches) hash_branch(*branch);
+  return new_root;
 }
 
-PartialIdTrie extract_id_paths(const IdNodePtr& root, std::span<const IdSlot> slots) {
-  return root ? PartialIdTrie(extract_node(*root, sort_slots(slots))) : PartialIdTrie();
+PartialIdTrie extract_id_paths(const IdNodePtr& root, std::span<const IdSlot> slots, WorkerPool& workers) {
+  if (!root) return {};
+  const std::vector<IdSlot> sorted_slots = sort_slots(slots);
+  PartialIdTrie::Node partial;
+  SubtreeTasks tasks;
+  extract_node(*root, sorted_slots, partial, &tasks);
+  run_subtree_tasks(tasks, workers);
+  return PartialIdTrie(std::move(partial));
 }
 
 }  // namespace proofledger

@@ -4,6 +4,7 @@
 // nodes: a *bucket* stands for a whole subtree, whose entries are those of a page on disk and those of a buffer.
 // All functions are thread-safe. Those that need a bucket's entries throw IdPageError.
 
+#include "base/parallel.hpp"
 #include "ids/id_page.hpp"
 #include "ids/partial_id_trie.hpp"
 
@@ -17,6 +18,8 @@ struct IdNode {
   IdPrefix prefix;
   /// 0 in an IdBranch. Any other node is an IdBucket.
   uint8_t bucket_entry_count = 0;
+
+  bool operator==(const IdNode&) const = default;
 };
 /// Null for the empty trie.
 using IdNodePtr = std::shared_ptr<const IdNode>;
@@ -37,37 +40,53 @@ class IdBucket : public IdNode {
 
   IdBucket(const IdNode& node, Storage storage) : IdNode(node), storage_(std::move(storage)) {}
 
+  const IdNode& get_node() const { return *this; }
+
   AttemptStates read_states(const IdSlot& slot) const;
-  IdEntries read_entries() const { return read_entries(get_storage()); }
   /// `storage` must be a result of get_storage().
   IdEntries read_entries(const Storage& storage) const;
+  /// Reads the page from its file, and leaves the cache alone.
+  IdEntries read_uncached_entries() const;
 
   Storage get_storage() const;
   IdPage get_page() const;
-  /// Releases the buffer. `page` must have all entries of the bucket, so its content does not change.
-  void replace_storage(IdPage page) const;
+  /// Replaces the page by one that has its states and also `written_states`, which then leave the buffer. So the
+  /// bucket's content does not change.
+  void replace_page(const IdPage& page, IdEntrySpan written_states) const;
 
  private:
   mutable Storage storage_;
 };
+
+using IdBucketPtr = std::shared_ptr<const IdBucket>;
 
 /// Returns null if `node` is a bucket.
 inline const IdBranch* get_branch(const IdNode& node) {
   return node.bucket_entry_count == 0 ? static_cast<const IdBranch*>(&node) : nullptr;
 }
 
+/// `entries` must fit in a bucket.
+IdNode create_bucket_node(IdEntrySpan entries);
+
 IdNodePtr create_id_branch(const IdPrefix& prefix, IdNodePtr left, IdNodePtr right);
 
 /// Returns null if the path of `slot` ends at a branch, or the trie is empty.
 const IdBucket* find_id_bucket(const IdNodePtr& root, const IdSlot& slot);
 
+/// Returns the first bucket whose prefix bits exceed `previous_bits`, or null. An absent value is below all others.
+IdBucketPtr find_next_id_bucket(const IdNodePtr& root, const std::optional<IdSlot>& previous_bits);
+
+/// Makes the buckets that have evolved from `written` use `page`, which has the entries of `written`. `root` must be a
+/// version of its trie that is no older than it.
+void adopt_id_page(const IdNode& root, const IdBucket& written, const IdPage& page);
+
 AttemptStates read_id_states(const IdNodePtr& root, const IdSlot& slot);
 
+// The next two share a batch of many slots among `workers`.
 /// Returns the version of the trie that also has the used states of `entries`.
-IdNodePtr add_id_entries(const IdNodePtr& root, IdEntrySpan entries);
-
+IdNodePtr add_id_entries(const IdNodePtr& root, IdEntrySpan entries, WorkerPool& workers);
 /// `slots` have any order.
-PartialIdTrie extract_id_paths(const IdNodePtr& root, std::span<const IdSlot> slots);
+PartialIdTrie extract_id_paths(const IdNodePtr& root, std::span<const IdSlot> slots, WorkerPool& workers);
 
 inline std::optional<Hash> get_id_root_hash(const IdNodePtr& root) {
   return root ? std::optional(root->hash) : std::nullopt;

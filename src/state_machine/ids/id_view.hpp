@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "ids/id_store.hpp"
 
@@ -65,8 +64,7 @@ class IdOverlayView final : public IdView {
   std::deque<ChangedBlock> finalized_blocks_;
 };
 
-/// The committer's view. It hashes an account's changes together, when a call needs that trie. As an exception, const
-/// calls for distinct accounts may run concurrently.
+/// The committer's view. It hashes an account's changes together, when a call needs that trie.
 class IdTrieView final : public IdView {
  public:
   explicit IdTrieView(std::shared_ptr<IdStore> store = std::make_shared<IdStore>()) : store_(std::move(store)) {}
@@ -86,10 +84,10 @@ class IdTrieView final : public IdView {
 
   // The next two return the smallest trie that reveals `slots`, which have any order.
   PartialIdTrie extract_paths(AccountId account_id, std::span<const IdSlot> slots) const {
-    return extract_id_paths(update_trie(account_id), slots);
+    return extract_id_paths(update_trie(account_id), slots, workers_);
   }
   PartialIdTrie extract_finalized_paths(AccountId account_id, std::span<const IdSlot> slots) const {
-    return extract_id_paths(store_->tries_.get_root(account_id), slots);
+    return extract_id_paths(store_->tries_.get_root(account_id), slots, workers_);
   }
 
  private:
@@ -110,7 +108,10 @@ class IdTrieView final : public IdView {
   /// Returns the account's trie with all changes up to `height`.
   const IdNodePtr& update_trie(AccountId account_id, Height height = UINT64_MAX) const;
 
+  static constexpr unsigned thread_count_max = 8;
+
   std::shared_ptr<IdStore> store_;
+  mutable WorkerPool workers_{std::min(get_core_count(), thread_count_max)};
   /// By ascending height. No version is without changes.
   mutable std::map<AccountId, std::vector<Version>> versions_;
   std::deque<ChangedBlock> blocks_;

@@ -3,10 +3,12 @@
 #include <deque>
 #include <future>
 #include <map>
+#include <random>
 
 #include "base/hex.hpp"
 #include "base/parallel.hpp"
 #include "history/snapshot.hpp"
+#include "ids/id_flush.hpp"
 
 namespace proofledger {
 namespace {
@@ -42,16 +44,20 @@ Result<BlockPtr> prepare_block(const ChainContext& chain, BlockSource& source, c
                     invalid_indexes.front(), header.height);
 }
 
+/// Of the page cache, and of the buffers after a flush.
+constexpr uint64_t id_memory_size = uint64_t{256} << 20;
+
 size_t count_validators(const Membership& membership) {
   return std::ranges::count(membership.validators, false, &ValidatorMember::is_vacant);
 }
 
 }  // namespace
 
-Replay::Replay(const ChainContext& chain)
+Replay::Replay(const ChainContext& chain, std::shared_ptr<IdStore> id_store)
     : chain_(&chain),
-      executor_(Executor::create(chain, 0)),
-      committer_(Committer::create()),
+      id_store_(std::move(id_store)),
+      executor_(Executor::create(chain, 0, id_store_)),
+      committer_(Committer::create(id_store_)),
       header_(chain.genesis_header),
       checkpoint_(make_pinned_checkpoint(chain)),
       validator_count_(count_validators(chain.membership)) {
@@ -59,8 +65,10 @@ Replay::Replay(const ChainContext& chain)
 }
 
 Result<Replay> Replay::create(const ChainContext& chain, FileSystem& file_system,
-                              const std::filesystem::path& genesis_accounts_file) {
-  Replay replay(chain);
+                              const std::filesystem::path& genesis_accounts_file,
+                              const std::filesystem::path& scratch_directory) {
+  const auto pages = std::make_shared<IdPageDirectory>(file_system, scratch_directory, id_memory_size);
+  Replay replay(chain, std::make_shared<IdStore>(IdTries(), pages));
   PROOFLEDGER_RETURN_IF_ERROR(read_snapshot(file_system, genesis_accounts_file, [&](std::span<const Account> accounts) {
     replay.executor_->append_accounts(accounts);
     replay.committer_->append_accounts(accounts);
@@ -94,6 +102,11 @@ Status Replay::run(BlockSource& source, const ReplayOptions& options) {
     PROOFLEDGER_RETURN_IF_ERROR(block);
     PROOFLEDGER_RETURN_IF_ERROR(apply_block(std::move(*block), headers.front()));
     if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(header_));
+    if (transaction_count_ - flushed_transaction_count_ >= options.id_flush_transaction_count) {
+      flushed_transaction_count_ = transaction_count_;
+      std::random_device random;
+      flush_ids_to_scratch_file(id_store_, id_memory_size, std::uniform_int_distribution<uint64_t>()(random));
+    }
     blocks.pop_front();
     headers.pop_front();
   }

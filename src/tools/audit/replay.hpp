@@ -16,14 +16,18 @@ struct ReplayOptions {
   std::function<Status(const BlockHeader&)> on_header;
   /// Limits the signature checks to the heights in this shard, so that several hosts can divide them.
   Shard signature_shard;
+  /// After each this many transactions, buffered ids move to the scratch directory. Tests lower it.
+  uint64_t id_flush_transaction_count = 8'000'000;
 };
 
 /// Rebuilds the final state of a chain from its genesis accounts, trusting nothing but the genesis.
 class Replay {
  public:
-  /// Loads the genesis accounts and checks them against the genesis. `chain` must outlive the replay.
+  /// Loads the genesis accounts and checks them against the genesis. `chain` and `file_system` must outlive the replay.
+  /// Ids that exceed its memory go to unnamed files in `scratch_directory`.
   static Result<Replay> create(const ChainContext& chain, FileSystem& file_system,
-                               const std::filesystem::path& genesis_accounts_file);
+                               const std::filesystem::path& genesis_accounts_file,
+                               const std::filesystem::path& scratch_directory);
 
   /// Executes the final blocks up to options.last_height, and fails unless each yields exactly its certified header.
   /// Blocks are fetched and their signatures verified on all cores, ahead of the execution.
@@ -43,17 +47,19 @@ class Replay {
   uint32_t get_account_count() const { return executor_->get_account_count(); }
 
  private:
-  explicit Replay(const ChainContext& chain);
+  Replay(const ChainContext& chain, std::shared_ptr<IdStore> id_store);
 
   Status apply_block(BlockPtr block, const BlockHeader& certified_header);
 
   const ChainContext* chain_;
+  std::shared_ptr<IdStore> id_store_;
   std::unique_ptr<Executor> executor_;
   std::unique_ptr<Committer> committer_;
   BlockHeader header_;
   PinnedCheckpoint checkpoint_;
   size_t validator_count_;
   uint64_t transaction_count_ = 0;
+  uint64_t flushed_transaction_count_ = 0;
 };
 
 }  // namespace proofledger

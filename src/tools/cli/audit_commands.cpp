@@ -32,6 +32,8 @@ struct AuditOptions {
   uint32_t validator_sample_size = 256;
   bool skips_validators = false;
   Shard signature_shard;
+  /// Unlike /tmp, it is not in memory on usual systems.
+  std::string scratch_directory = "/var/tmp";
 };
 
 struct ReplayedChain {
@@ -109,7 +111,8 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
     last_height = std::max(last_height, *current_height);
   }
 
-  auto replay = Replay::create(**chain, get_native_file_system(), options->genesis_accounts_file);
+  auto replay =
+      Replay::create(**chain, get_native_file_system(), options->genesis_accounts_file, options->scratch_directory);
   PROOFLEDGER_RETURN_IF_ERROR(replay);
   PROOFLEDGER_RETURN_IF_ERROR(reports.compare_header(replay->get_header()));
   const auto source = connect_block_source(*chain, *client_options);
@@ -200,6 +203,11 @@ void add_replay_options(CLI::App& command, AuditOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("URL");
+  command
+      .add_option("--scratch-directory", options.scratch_directory,
+                  "Holds the ids that exceed memory (default: /var/tmp)")
+      ->check(CLI::ExistingDirectory)
+      ->type_name("DIR");
   add_ca_file_option(command, options.connection);
   command
       .add_option("--validator-sample", options.validator_sample_size,

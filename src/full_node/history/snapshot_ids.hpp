@@ -1,0 +1,47 @@
+#pragma once
+
+// Reading the ids of a snapshot, which precede its accounts. Blocking. An unreadable file or page throws IoError, and a
+// corrupt or missing one fails with "corrupt".
+
+#include <deque>
+
+#include "history/snapshot.hpp"
+#include "ids/id_page_file.hpp"
+#include "ids/stored_bucket.hpp"
+
+namespace proofledger {
+
+class SnapshotBucketReader {
+ public:
+  /// `reader` must be at its first bucket, and outlive this object. Opens the page files, so that they stay readable.
+  static Result<SnapshotBucketReader> open(SnapshotReader& reader, const std::shared_ptr<IdPageDirectory>& directory);
+
+  bool is_at_end() const { return missing_entry_count_ == 0; }
+  /// Returns the account and the next bucket. It reads no page.
+  Result<std::pair<AccountId, IdBucketPtr>> read_bucket();
+  /// Returns the entries of the next bucket.
+  Result<BucketEntries> read_entries();
+
+ private:
+  SnapshotBucketReader(SnapshotReader& reader, BucketLoader loader)
+      : reader_(&reader), loader_(std::move(loader)), missing_entry_count_(reader.get_info().id_entry_count) {}
+
+  SnapshotReader* reader_;
+  BucketLoader loader_;
+  uint64_t missing_entry_count_;
+  /// The rest of the last record.
+  std::deque<StoredBucket> buckets_;
+};
+
+struct IdReadOptions {
+  /// Also reads every page, and compares each bucket with its hash.
+  bool verifies_pages = false;
+  /// See IdTriesBuilder.
+  bool keeps_nodes = true;
+};
+
+/// `reader` must be at its first bucket. The caller verifies the roots, as part of the state root.
+Result<IdTries> read_snapshot_ids(SnapshotReader& reader, const std::shared_ptr<IdPageDirectory>& directory,
+                                  const IdReadOptions& options);
+
+}  // namespace proofledger

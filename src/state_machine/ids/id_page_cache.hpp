@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <unordered_map>
+
+#include "ids/id_entry.hpp"
+
+namespace proofledger {
+
+using IdEntriesPtr = std::shared_ptr<const IdEntries>;
+
+/// The most recently used pages, by file number and offset. Thread-safe.
+class IdPageCache {
+ public:
+  using Key = std::pair<uint64_t, uint64_t>;
+
+  explicit IdPageCache(uint64_t size_max) : size_max_(size_max) {}
+
+  /// Returns null if the page is not cached.
+  IdEntriesPtr find_page(const Key& key);
+  void insert_page(const Key& key, IdEntriesPtr entries);
+
+ private:
+  using Pages = std::list<std::pair<Key, IdEntriesPtr>>;
+
+  /// File numbers are random.
+  struct KeyHash {
+    size_t operator()(const Key& key) const { return key.first + key.second; }
+  };
+
+  uint64_t size_max_;
+  std::mutex mutex_;
+  uint64_t size_ = 0;
+  /// The most recently used first.
+  Pages pages_;
+  std::unordered_map<Key, Pages::iterator, KeyHash> positions_;
+};
+
+}  // namespace proofledger

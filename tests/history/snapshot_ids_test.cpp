@@ -1,0 +1,147 @@
+#include "history/snapshot_ids.hpp"
+
+#include <gmock/gmock.h>
+
+#include "ids/modelled_id_store.hpp"
+#include "storage/disk_faults.hpp"
+#include "support/bad_sector_file.hpp"
+#include "support/test_chain.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr const char* snapshot_directory = "data/snapshots";
+
+/// Takes a snapshot as a producer does.
+void take_snapshot(FileSystem& disk, ModelledIdStore& ids, uint64_t buffer_size_max) {
+  IdFlush flush = ids.start_flush({.buffer_size_max = buffer_size_max});
+  const SnapshotInfo info{.height = ids.height,
+                          .account_count = ModelledIdStore::account_count,
+                          .id_entry_count = flush.get_plan().get_entry_count()};
+  const auto writer =
+      SnapshotWriter::create(disk, get_snapshot_path(snapshot_directory, ids.height), info, flush.list_files());
+  for (auto buckets = flush.write_buckets(4000); !buckets.empty(); buckets = flush.write_buckets(4000)) {
+    for (const StoredBucket& bucket : buckets) writer->append_id_bucket(bucket);
+  }
+  writer->append_accounts(std::vector(info.account_count, Account{.currency = {'U', 'S', 'D'}}));
+  writer->commit();
+  flush.adopt_pages();
+  prune_snapshots(disk, snapshot_directory, 2);
+}
+
+Result<IdTries> load_ids(FileSystem& disk, Height height, const IdReadOptions& options = {}) {
+  auto reader = SnapshotReader::open(disk, get_snapshot_path(snapshot_directory, height));
+  PROOFLEDGER_RETURN_IF_ERROR(reader);
+  return read_snapshot_ids(*reader, std::make_shared<IdPageDirectory>(disk, snapshot_directory, 1 << 20), options);
+}
+
+std::string verify_snapshot(FileSystem& disk, Height height) {
+  return get_error_code(read_snapshot(disk, get_snapshot_path(snapshot_directory, height), [](auto /*accounts*/) {}));
+}
+
+class SnapshotIdsTest : public testing::Test {
+ protected:
+  std::filesystem::path write_one_snapshot(size_t change_count) {
+    ids.finalize_block(change_count);
+    take_snapshot(disk, ids, 100);
+    return get_id_page_file_path(snapshot_directory, list_id_page_files(disk, snapshot_directory).at(0));
+  }
+
+  SimulatedFileSystem disk;
+  ModelledIdStore ids{disk, snapshot_directory};
+};
+
+TEST_F(SnapshotIdsTest, RetainedSnapshotsKeepTheirPages) {
+  IdModels previous_models;
+  for (size_t round = 0; round < 30; ++round) {
+    ids.finalize_block(round % 3 == 0 ? 500 : 5);
+    take_snapshot(disk, ids, round % 2 * 3000);
+    expect_modelled_ids(load_ids(disk, ids.height, {.verifies_pages = true}).value(), ids.models);
+    if (round != 0) expect_modelled_ids(load_ids(disk, ids.height - 1).value(), previous_models);
+    previous_models = ids.models;
+  }
+  EXPECT_LT(list_id_page_files(disk, snapshot_directory).size(), 10);
+}
+
+TEST_F(SnapshotIdsTest, LoadedStoreContinues) {
+  write_one_snapshot(3000);
+  disk.lose_power(PowerLossMode::drop_all);
+  ids.store = std::make_shared<IdStore>(load_ids(disk, 1).value(), ids.directory);
+  ids.view.emplace(ids.store);
+  ids.finalize_block(3000);
+  take_snapshot(disk, ids, 5000);
+  expect_modelled_ids(load_ids(disk, 2).value(), ids.models);
+}
+
+TEST_F(SnapshotIdsTest, PowerLossAtAnyWriteKeepsEveryListedSnapshotIntact) {
+  std::map<Height, IdModels> models;
+  Height committed_height = 0;
+  for_each_crash(
+      5,
+      [&](SimulatedFileSystem& crashing_disk) {
+        committed_height = 0;
+        ModelledIdStore crashing_ids(crashing_disk, snapshot_directory);
+        for (const size_t change_count : {300, 3, 300, 300}) {
+          crashing_ids.finalize_block(change_count);
+          models[crashing_ids.height] = crashing_ids.models;
+          take_snapshot(crashing_disk, crashing_ids, 50);
+          committed_height = crashing_ids.height;
+        }
+      },
+      [&](SimulatedFileSystem& crashed_disk) {
+        remove_temporary_snapshots(crashed_disk, snapshot_directory);
+        const std::vector<Height> heights = list_snapshots(crashed_disk, snapshot_directory);
+        ASSERT_GE(heights.empty() ? 0 : heights.front(), committed_height);
+        for (const Height height : heights) {
+          const Result<IdTries> tries = load_ids(crashed_disk, height);
+          ASSERT_TRUE(tries) << tries.error().message;
+          expect_modelled_ids(*tries, models.at(height));
+        }
+      });
+}
+
+TEST_F(SnapshotIdsTest, EveryDamagedByteIsDetected) {
+  write_one_snapshot(40);
+  const auto expect_corrupt = [](SimulatedFileSystem& damaged_disk, const auto& /*path*/, size_t /*offset*/) {
+    EXPECT_EQ(verify_snapshot(damaged_disk, 1), "corrupt");
+  };
+  for_each_bit_flip(disk.copy_image(), expect_corrupt);
+  for_each_truncation(disk.copy_image(), expect_corrupt);
+}
+
+TEST_F(SnapshotIdsTest, LoadingReadsNoPageButNeedsTheirFiles) {
+  const auto path = write_one_snapshot(500);
+  disk.flip_bit(path, 0);
+  EXPECT_EQ(get_error_code(load_ids(disk, 1)), "ok");
+  disk.open_file(path, OpenMode::read_write_create)->truncate(100);
+  EXPECT_EQ(get_error_code(load_ids(disk, 1)), "corrupt");
+  disk.remove_file(path);
+  EXPECT_EQ(get_error_code(load_ids(disk, 1)), "corrupt");
+}
+
+TEST_F(SnapshotIdsTest, PageWithValidChecksumMustMatchItsBucket) {
+  ids.finalize_block(1);
+  take_snapshot(disk, ids, 0);
+  IdPageWriter writer(disk, snapshot_directory, list_id_page_files(disk, snapshot_directory).at(0));
+  writer.append_page(IdEntries{{ids.models.begin()->second.list_slots().at(0), {{UINT64_MAX, 1}}}});
+  writer.commit();
+  EXPECT_EQ(verify_snapshot(disk, 1), "corrupt");
+}
+
+TEST_F(SnapshotIdsTest, PagesStayWhileASnapshotCannotBeRead) {
+  const auto path = write_one_snapshot(500);
+  std::set<uint64_t> bad_offsets{0};
+  DecoratedFileSystem unreadable_disk(disk, [&](std::unique_ptr<File> file, const auto& /*path*/) {
+    return std::make_unique<BadSectorFile>(std::move(file), bad_offsets);
+  });
+  remove_temporary_snapshots(unreadable_disk, snapshot_directory);
+  raise_format_version(disk, get_snapshot_path(snapshot_directory, 1));
+  remove_temporary_snapshots(disk, snapshot_directory);
+  EXPECT_TRUE(disk.exists(path));
+  disk.remove_file(get_snapshot_path(snapshot_directory, 1));
+  remove_temporary_snapshots(disk, snapshot_directory);
+  EXPECT_FALSE(disk.exists(path));
+}
+
+}  // namespace
+}  // namespace proofledger

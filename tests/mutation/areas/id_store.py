@@ -1,0 +1,53 @@
+from definitions import Mutation, Test, disable_check, disable_condition, make_scenario
+
+DIRECTORY = "src/state_machine/ids/"
+PAGE_FILE = DIRECTORY + "id_page_file.cpp"
+PARTIAL_TRIE = DIRECTORY + "partial_id_trie.cpp"
+SNAPSHOT_IDS = "src/full_node/history/snapshot_ids.cpp"
+
+
+def select_test(name):
+    return [Test("ids_tests", name)]
+
+
+def select_snapshot_test(name):
+    return [Test("history_tests", "SnapshotIdsTest." + name)]
+
+
+MALFORMED_NODES = select_test("PartialIdTrieTest.DecodingRejectsMalformedNodes")
+VIEW_MODEL = select_test("IdViewTest.MatchesModelAcrossRollbacks")
+
+MUTATIONS = [
+    Mutation("id-branch-prefix", DIRECTORY + "id_entry.cpp", "Preimage{left_hash, right_hash, prefix}",
+             "Preimage{left_hash, right_hash, {{}, prefix.length}}",
+             select_test("PartialIdTrieTest.ChangedBytesFailOrChangeTheRoot")),
+    disable_condition("id-leaf-position", PARTIAL_TRIE, "!compute_common_prefix(node.entries).starts_with(position)",
+                      MALFORMED_NODES),
+    disable_condition("id-branch-position", PARTIAL_TRIE, "!node.prefix.starts_with(position)", MALFORMED_NODES),
+    disable_condition("id-undo-of-hashed-change", DIRECTORY + "id_view.cpp", "position < last.applied_count",
+                      VIEW_MODEL),
+    Mutation("id-overlay-awaits-store", DIRECTORY + "id_view.cpp", "height <= store_->get_height()", "height <= height",
+             VIEW_MODEL),
+    disable_condition("id-page-checksum", PAGE_FILE, "checksum != compute_checksum(number_, offset, entries)",
+                      select_test("IdFlushTest.CorruptPageIsNeverUnused")),
+    Mutation("id-page-sync", PAGE_FILE, "  file_->sync();\n", "",
+             select_snapshot_test("PowerLossAtAnyWriteKeepsEveryListedSnapshotIntact")),
+    Mutation("id-page-name-sync", PAGE_FILE, "file_system_.sync_directory(directory_);", "",
+             select_snapshot_test("PowerLossAtAnyWriteKeepsEveryListedSnapshotIntact")),
+    Mutation("id-removed-page-file", DIRECTORY + "id_flush_plan.cpp", "use->file->is_at_path()", "true",
+             select_test("IdFlushTest.PagesOfRemovedFileAreWrittenAgain")),
+    Mutation("id-buffer-after-flush", DIRECTORY + "id_trie.cpp", "storage_ = {page, std::move(buffer)}",
+             "storage_ = {page, {}}", select_test("IdFlushTest.BlocksThatChangeWrittenBucketsKeepTheirStates")),
+    disable_check("id-bucket-hash", SNAPSHOT_IDS, "verify_bucket(account_id, *bucket)",
+                  select_snapshot_test("PageWithValidChecksumMustMatchItsBucket")),
+    Mutation("id-pages-of-unreadable-snapshot", "src/full_node/history/snapshot.cpp",
+             "used_files && std::ranges::count(*used_files, number) == 0",
+             "!used_files || std::ranges::count(*used_files, number) == 0",
+             select_snapshot_test("PagesStayWhileASnapshotCannotBeRead")),
+    Mutation("id-failed-state-is-replaced", "src/full_node/recovery/snapshot_sync.cpp",
+             "if (has_failed_state) return", "if (false) return",
+             [make_scenario("ScrubbedIdsTest.IdleHolderFindsCorruptPages")]),
+    Mutation("id-prefetch-before-execution", "src/full_node/producer/producer_node.cpp",
+             "!pipeline_.prefetch_ids(", "false && !pipeline_.prefetch_ids(",
+             [make_scenario("PagedIdsTest.BlockWithACorruptPageIsNotExecuted")]),
+]
