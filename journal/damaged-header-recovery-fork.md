@@ -42,9 +42,9 @@ random numbers did that was not traced. Syncing it only every 1,024 heights [all
 
 **Cost.** One new file, and one write for each certificate.
 
-**Open.** A disk of 0.2.0 that has lost only its newest headers has no evidence of their heights, whose blocks look pending.
+**Open until later.** A disk of 0.2.0 that has lost only its newest headers has no evidence of their heights, whose blocks look pending.
 With the copy deleted to model such a disk, 5 of 5 recoveries locked height 3 below a payment at height 4, two of them with the voting record and the index intact.
-`test_lost_newest_headers_without_a_certificate_copy_revert_no_payment` is an expected failure.
+The [kept blocks of a generation](generations.md#kept-blocks) fixed that: `test_lost_newest_headers_without_a_certificate_copy_revert_no_payment`.
 
 **Failed attempt.** Counting every stored block as final whenever the copy is missing refused that recovery. It also refused the recovery from an intact
 backup without a copy that had one pending block, with `recovery_outdated`, which cannot be accepted. Backups of 0.2.0 have no copy, so it was dropped.

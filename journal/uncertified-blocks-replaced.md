@@ -1,4 +1,6 @@
-# Open: a recovery can replace a final block whose data a holder has
+# A recovery could replace a final block whose data a holder has
+
+**Fixed** by the [kept blocks of a generation](generations.md#kept-blocks). The rest is the first analysis.
 
 **Found by** a model developer, who reran [a backup across a hand-over](backup-across-handover-fork.md) with a pause after the hand-overs. The backup
 reported `final_height` 1630, a recovery with `--accept witnesses_missing` locked 1630, and a payment of block 1633 was replaced.

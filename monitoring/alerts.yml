@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: No block has become final for {{ $value | humanizeDuration }}. Run `proofledger diagnose`.
 
+      - alert: ProofledgerFinalityConflict
+        expr: min by (job) (proofledger_conflict_height > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: A client has proven another final block at height {{ $value }}. Run `proofledger diagnose`.
+
       - alert: ProofledgerProvingBehind
         expr: quantile by (job) (0.5, proofledger_unproven_age_seconds) > 10
         for: 1m

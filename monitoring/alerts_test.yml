@@ -19,6 +19,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: proofledger_conflict_height{job="proofledger", instance="a"}
+        values: 0 0 41 0
+      - series: proofledger_conflict_height{job="proofledger", instance="b"}
+        values: 0x3
+    alert_rule_test:
+      - {alertname: ProofledgerFinalityConflict, eval_time: 1m}
+      - alertname: ProofledgerFinalityConflict
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: critical}
+            exp_annotations:
+              summary: A client has proven another final block at height 41. Run `proofledger diagnose`.
+      - {alertname: ProofledgerFinalityConflict, eval_time: 3m}
+
+  - interval: 1m
+    input_series:
       - series: proofledger_unproven_age_seconds{job="proofledger", instance="a"}
         values: 0 0 20 20 20 20 0
     alert_rule_test:

@@ -4,7 +4,6 @@ import contextlib
 import shutil
 
 from harness import flip_bit, wait_until
-from known_failure import expect_known_failure
 from restore_case import RestoreTestCase
 
 SURVIVOR = "producer-3"
@@ -101,13 +100,7 @@ class DamagedSurvivorTest(RestoreTestCase):
         self.remove_certificate_copy()
         # The index has the payment only if it happened to be flushed.
         shutil.rmtree(self.get_data_directory(SURVIVOR) / "index")
-        output = self.cluster.start_command("cluster", "recover", accept="witnesses_missing",
-                                            survey_seconds=200).wait_for_result()
-        if "error" in output:
-            self.assert_error(output, "recovery_outdated", SURVIVOR)
-        is_payment_kept = "error" in output or output["lock_height"] >= int(self.payment["height"])
-        with expect_known_failure("final blocks above the last stored header and certificate look pending"):
-            self.assertTrue(is_payment_kept, output)
+        self.assert_recovery_keeps_payment()
 
     def test_snapshot_alone_stops_the_recovery(self):
         self.restore_all_but_survivor(set="producer.snapshot_interval_transactions=1", needs_snapshot=True)

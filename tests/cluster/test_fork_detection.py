@@ -11,6 +11,7 @@ class ForkDetectionTest(RestoreTestCase):
         cluster, directory = self.cluster, self.get_data_directory(survivor)
         directory.rename(self.get_path("offline-disk"))
         recovery = self.recover_cluster(survey_seconds=200)
+        self.assertLess(recovery["generation"]["lock_height"], int(self.payment["height"]))
         with expect_known_failure("a recovery without witnesses replaces the final blocks of an unreachable node"):
             self.assertGreaterEqual(recovery["lock_height"], int(self.payment["height"]))
         cluster.kill_node(survivor)

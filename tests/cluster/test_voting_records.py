@@ -1,12 +1,14 @@
 """Outdated and newly created voting records halt the chain instead of forking it."""
 
+import copy
 import os
 import shutil
 import subprocess
 import unittest
 
-from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, wait_until
+from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, send_http_request, wait_until
 from known_failure import expect_known_failure
+from restore_case import read_finality, report_conflict
 
 
 def run_daemon(cluster, name, *flags):
@@ -149,15 +151,47 @@ class VotingRecordTest(ClusterTestCase):
         self.assertEqual(cluster.run_command("wallet", "status", wallet=1, nonce=7)["height"], payment["height"])
         self.assert_audit_passes(cluster)
 
-    def test_rollback_of_every_disk_reverts_no_payment(self):
-        cluster = self.workspace.start_cluster(validators=4)
+    def lose_payment_in_rollback(self, cluster):
+        """Returns the balances after a payment whose receipt is in lost.json, and which the rollback then reverts."""
         self.save_images(cluster)
         cluster.start()
-        self.assert_payment_applies(cluster)
+        self.assert_payment_applies(cluster, receipt=self.get_path("lost.json"))
         balances = cluster.export_balances()
         cluster.stop()
         self.roll_back_nodes(cluster, [node["name"] for node in cluster.list_nodes()])
         cluster.start()
+        return balances
+
+    def test_receipt_from_before_a_rollback_alerts_the_operator_and_halts_nothing(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        self.lose_payment_in_rollback(cluster)
+        finality = read_finality(self.get_path("lost.json"))
+        forged = copy.deepcopy(finality)
+        forged["certificate"]["vote"]["challenge_root"] = "01" * 32
+        self.assert_payment_applies(cluster, receipt=self.get_path("current.json"))
+        for ignored in (forged, read_finality(self.get_path("current.json"))):
+            report_conflict(cluster, "producer-1", ignored)
+        report_conflict(cluster, "producer-0", finality)
+
+        def pay_and_fetch_conflict_height():
+            self.assert_payment_applies(cluster)
+            return cluster.fetch_node_status("producer-0")["conflict_height"]
+
+        height = wait_until("producer-0 has the conflict", pay_and_fetch_conflict_height)
+        self.assertEqual(height, int(finality["headers"][0]["height"]))
+        cluster.restart_node("producer-0")
+        cluster.wait_until_ready("producer-0")
+        self.assert_payment_applies(cluster)
+        findings = cluster.run_command("diagnose", expected_exit_code=1)["findings"]
+        [finding] = [finding for finding in findings if finding["code"] == "finality_conflict"]
+        self.assertEqual(finding["nodes"], ["producer-0"])
+        _, own_block = send_http_request(f"{cluster.get_node('producer-1')['url']}/v1/blocks/{height}")
+        self.assertIn(f"at height {height}, where producer-0 has header {own_block['header_hash']}", finding["message"])
+        self.assertTrue((cluster.directory / "data/producer-0/evidence/conflicting-finality").exists())
+
+    def test_rollback_of_every_disk_reverts_no_payment(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        balances = self.lose_payment_in_rollback(cluster)
         resumed_balances = cluster.export_balances()
         with expect_known_failure("the rollback of every disk cannot be told from a power loss"):
             self.assertEqual(resumed_balances, balances)

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
 #include "governance/recovery_review.hpp"
 #include "support/test_chain.hpp"
@@ -8,6 +9,7 @@ namespace proofledger {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr uint64_t wall_time_ms = 1'800'000'000'000;
@@ -17,7 +19,9 @@ class RecoveryDraftTest : public testing::Test {
  protected:
   RecoveryDraftTest() {
     for (uint32_t index = 0; index < 4; ++index) {
-      states[make_producer_id(index)] = {.highest_certificate = make_certificate(3), .durable_height = 20};
+      states[make_producer_id(index)] = {.highest_certificate = make_certificate(3),
+                                         .durable_height = 20,
+                                         .holder = {.stored_blocks = {.is_complete = true}}};
       states[make_validator_id(index)] = {.highest_certificate = make_certificate(3), .is_abstaining = true};
       subject.process_ids.push_back(make_test_hash(index));
     }
@@ -40,7 +44,7 @@ class RecoveryDraftTest : public testing::Test {
                                     {subject.compute_nonce(), node, make_test_hash(node.index), state}));
     }
     return draft_recovery(EpochHistory(chain.get_shared_context()), subject, reports, certificates,
-                          derive_view_floor(wall_time_ms));
+                          derive_view_floor(wall_time_ms), choices);
   }
 
   std::vector<std::string> list_warnings(uint64_t review_time_ms = wall_time_ms) const {
@@ -59,6 +63,7 @@ class RecoveryDraftTest : public testing::Test {
 
   TestChain chain{{.validator_count = 6, .governance_key_count = 3}};
   std::map<NodeId, ConsensusState> states;
+  GenerationChoices choices;
   SurveySubject subject{.salt = make_test_hash(99)};
 };
 
@@ -174,6 +179,157 @@ TEST_F(RecoveryDraftTest, MissingNodesMatterOnlyWithoutWitnesses) {
   EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "nodes_missing"));
   states.erase(make_validator_id(0));
   EXPECT_THAT(list_warnings(), ElementsAre("quorum_missing", "witnesses_missing", "nodes_missing"));
+}
+
+/// No validator is a witness, and the lock is the final block at height 5.
+class GenerationDraftTest : public RecoveryDraftTest {
+ protected:
+  GenerationDraftTest() {
+    for (const uint32_t index : {4U, 5U}) states[make_validator_id(index)].has_record = false;
+  }
+
+  HolderInventory& get_inventory(uint32_t holder_index) { return states[make_producer_id(holder_index)].holder; }
+
+  /// Reports a child of `parent` on the disk of one holder. `timestamp_ms` also identifies the block.
+  BlockKey store_block(uint32_t holder_index, const BlockKey& parent, uint64_t timestamp_ms,
+                       uint32_t transaction_count = 1) {
+    const BlockLink link = make_test_hash(timestamp_ms);
+    get_inventory(holder_index).stored_blocks.blocks.push_back({parent, link, timestamp_ms, transaction_count});
+    return compute_child_key(parent, link);
+  }
+
+  GenerationStart get_start() const { return create_draft().value().generation.value().start; }
+
+  const BlockReference final_block = make_certificate(5).vote.justify_tip;
+  const BlockKey lock = get_block_key(final_block);
+};
+
+TEST_F(RecoveryDraftTest, RecoveryWithWitnessesStartsNoGeneration) {
+  EXPECT_FALSE(create_draft().value().generation);
+  EXPECT_EQ(parse_edited_draft([](auto& draft, auto&) { draft.generation.emplace(); }), "recovery_invalid");
+}
+
+TEST_F(GenerationDraftTest, GenerationNamesTheViewFloorAndTheHighestFinalBlock) {
+  EXPECT_EQ(get_start().generation, (Generation{derive_view_floor(wall_time_ms), 5, final_block.header_hash}));
+  EXPECT_EQ(get_start().kept_tip, lock);
+
+  // This certificate's commit tip is locked, but the lost blocks may have replaced it.
+  const BlockReference commit_tip = make_certificate(9).vote.justify_tip;
+  states[make_producer_id(0)].highest_certificate = chain.make_quorum_certificate(
+      {.rank = {7, 1}, .tip = commit_tip, .justify_rank = {1, 9}, .justify_tip = commit_tip});
+  get_inventory(1).finality_certificate = make_certificate(4);
+  get_inventory(2).finality_certificate = make_certificate(8);
+  ++get_inventory(2).finality_certificate->vote.rank.round;
+  EXPECT_EQ(get_start().generation.lock_height, 4U);
+  EXPECT_EQ(get_start().kept_tip.height, 9U);
+}
+
+TEST_F(GenerationDraftTest, SignerDetectsAGenerationThatContradictsTheReports) {
+  const auto parse_edited_start = [&](const std::function<void(GenerationStart&)>& edit_start) {
+    return parse_edited_draft([&](auto& draft, auto&) { edit_start(draft.generation->start); });
+  };
+  EXPECT_EQ(parse_edited_draft([](auto& draft, auto&) { draft.generation.reset(); }), "recovery_invalid");
+  EXPECT_EQ(parse_edited_start([](auto& start) { ++start.generation.number; }), "recovery_invalid");
+  EXPECT_EQ(parse_edited_start([](auto& start) { ++start.generation.lock_height; }), "recovery_invalid");
+  EXPECT_EQ(parse_edited_start([](auto& start) { ++start.kept_tip.height; }), "recovery_invalid");
+  EXPECT_EQ(parse_edited_start([](auto& start) { start.placeholder_count = placeholder_count_max + 1; }),
+            "recovery_invalid");
+  EXPECT_EQ(parse_edited_draft([](auto& draft, auto&) { draft.generation->signatures.emplace_back(); }),
+            "governance_unauthorized");
+}
+
+TEST_F(GenerationDraftTest, OneSigningCoversTheRecoveryAndItsGeneration) {
+  RecoveryDraft draft = create_draft().value();
+  RecoveryDraft copy = draft;
+  ASSERT_TRUE(draft.add_signature(make_test_governance_key(0)));
+  ASSERT_TRUE(copy.add_signature(make_test_governance_key(2)));
+  const ChainContext& context = chain.get_context();
+  EXPECT_FALSE(verify_generation_start(context.chain_id, context.membership, *draft.generation));
+  ASSERT_TRUE(
+      draft.merge_signatures(parse_recovery_file(format_recovery_file(copy), chain.get_shared_context()).value()));
+  EXPECT_TRUE(verify_signed_recovery(context, draft.signed_recovery));
+  EXPECT_TRUE(verify_generation_start(context.chain_id, context.membership, *draft.generation));
+
+  choices.placeholder_count = 7;
+  EXPECT_EQ(get_error_code(draft.merge_signatures(create_draft().value())), "recovery_mismatch");
+}
+
+TEST_F(GenerationDraftTest, KeptChainJoinsTheBlocksOfSeveralHoldersAndEndsAtAGap) {
+  const BlockKey first = store_block(0, lock, 100);
+  const BlockKey second = store_block(3, first, 101);
+  store_block(3, compute_child_key(second, make_test_hash(102)), 103);
+  store_block(1, {5, make_test_hash(104)}, 105);
+  EXPECT_EQ(get_start().kept_tip, second);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+  const RecoveryReview review = review_recovery(create_draft().value(), wall_time_ms);
+  EXPECT_EQ(review.kept_chain->transaction_count, 2U);
+  EXPECT_THAT(review.kept_chain->holders, ElementsAre(make_producer_id(3)));
+}
+
+TEST_F(GenerationDraftTest, ConflictNamesBothChainsAndKeepsTheNewerUnlessOneIsChosen) {
+  const BlockKey longer = store_block(0, store_block(0, lock, 100), 101);
+  const BlockKey newer = store_block(1, lock, 200);
+  EXPECT_EQ(get_start().kept_tip, newer);
+  ASSERT_THAT(list_warnings(), ElementsAre("witnesses_missing", "blocks_conflict"));
+  EXPECT_THAT(
+      review_recovery(create_draft().value(), wall_time_ms).warnings.back().message,
+      HasSubstr(fmt::format("keeps the chain to {} at height 6 (1 transactions from height 6; on producer-1), "
+                            "and drops the chain to {} at height 7 (2 transactions from height 6; on producer-0)",
+                            format_hex(newer.ordering_id), format_hex(longer.ordering_id))));
+  for (const BlockKey& key : {longer, lock}) {
+    choices.kept_ordering_id = key.ordering_id;
+    EXPECT_EQ(get_start().kept_tip, key);
+    EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "blocks_conflict"));
+  }
+  choices.kept_ordering_id = make_test_hash(1);
+  EXPECT_EQ(get_error_code(create_draft()), "recovery_invalid");
+}
+
+TEST_F(GenerationDraftTest, ForkWithoutTransactionsIsNoConflict) {
+  store_block(0, lock, 100, /*transaction_count=*/0);
+  store_block(1, lock, 200);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+}
+
+TEST_F(GenerationDraftTest, HolderThatHasNotListedItsBlocksIsAWarning) {
+  get_inventory(2).stored_blocks.is_complete = false;
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "blocks_unlisted"));
+}
+
+TEST_F(GenerationDraftTest, DefaultPlaceholderCountGrowsWithTheLedgerAndTheAgeOfItsState) {
+  get_inventory(0).final_timestamp_ms = wall_time_ms;
+  EXPECT_EQ(get_start().placeholder_count, 65'536U);
+  get_inventory(0).final_timestamp_ms -= 3'600'000;
+  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000);
+  get_inventory(1).account_count = 40'000'000;
+  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000 + 5'000'000);
+  get_inventory(1).account_count = UINT32_MAX;
+  EXPECT_EQ(get_start().placeholder_count, placeholder_count_max);
+}
+
+TEST_F(GenerationDraftTest, RecoveryWithWitnessesDeclaresTheLossOfAPendingGeneration) {
+  choices.placeholder_count = 5'000'000;
+  RecoveryDraft first = create_draft().value();
+  for (const uint32_t index : {0U, 1U}) ASSERT_TRUE(first.add_signature(make_test_governance_key(index)));
+  choices = {};
+  get_inventory(3).pending_start = first.generation;
+  for (const uint32_t index : {4U, 5U}) states[make_validator_id(index)].has_record = true;
+  states[make_producer_id(0)].highest_certificate = make_certificate(8);
+  EXPECT_THAT(list_warnings(), IsEmpty());
+  EXPECT_EQ(get_start().generation.lock_height, 5U);
+  EXPECT_EQ(get_start().placeholder_count, 5'000'000U);
+  EXPECT_EQ(get_start().kept_tip.height, 8U);
+
+  get_inventory(0).finalized_generation = first.generation->start.generation.number;
+  EXPECT_FALSE(create_draft().value().generation);
+}
+
+TEST_F(RecoveryDraftTest, PendingStartWithoutValidSignaturesNeedsOverAThirdOfTheHolders) {
+  const StartGeneration pending{.start = {.generation = {.number = 1, .lock_height = 2}}};
+  states[make_producer_id(0)].holder.pending_start = pending;
+  EXPECT_FALSE(create_draft().value().generation);
+  states[make_producer_id(1)].holder.pending_start = pending;
+  EXPECT_EQ(create_draft().value().generation.value().start.generation.lock_height, 2U);
 }
 
 TEST_F(RecoveryDraftTest, RecoveryReplacesNoReleaseQuorum) {

@@ -48,7 +48,9 @@ std::optional<Height> draw_tail_height(RandomLedger& random) {
 }
 
 bool matches_model(const ReferenceModel& model, AccountId account_id, const std::optional<Account>& account) {
-  return account_id < model.get_account_count() ? account && model.is_consistent_with(account_id, *account) : !account;
+  const bool exists =
+      account_id < model.get_account_count() && model.get_account(account_id).mode != AccountMode::placeholder;
+  return exists ? account && model.is_consistent_with(account_id, *account) : !account;
 }
 
 TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {

@@ -32,6 +32,7 @@ void LedgerChecker::replay_block(const BlockHeader& header, const BlockPtr& bloc
     execute_in_model(block->transactions[outcomes.transaction_indexes[index]], outcomes.records[index].outcome,
                      block->descriptor, index);
   }
+  if (const GenerationStart* start = committed->executed->generation_start) model_.start_generation(*start);
   if (!outcomes.records.empty() || header.state_root != headers_[height - 1].state_root) check_state(height);
 }
 
@@ -114,8 +115,9 @@ void LedgerChecker::check_state(Height height) const {
                     "the registry at height {} differs from the model", height);
   std::map<CurrencyCode, Amount> totals;
   for (AccountId account_id = 0; account_id < ledger_.executor->get_account_count(); ++account_id) {
-    const Account account = ledger_.executor->find_finalized_account(account_id).value();
     const Account expected = model_.get_account(account_id);
+    if (expected.mode == AccountMode::placeholder) continue;
+    const Account account = ledger_.executor->find_finalized_account(account_id).value();
     PROOFLEDGER_CHECK(account.balance == expected.balance, "account {} has {} at height {}, expected {}", account_id,
                       account.balance, height, expected.balance);
     PROOFLEDGER_CHECK(account.is_frozen == expected.is_frozen && account.is_registrar == expected.is_registrar,

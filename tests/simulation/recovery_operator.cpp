@@ -18,6 +18,8 @@ RecoveryDraft RecoveryOperator::create_draft(DraftRequest request) {
   const EpochPlan& plan = cluster_.get_plan();
   const ChainContext& chain = plan.get_last_chain();
   request.key_seed = plan.get_key_seed(chain.get_identity_key(make_producer_id(chain.leader_candidates.front())));
+  std::optional<uint32_t>& count = request.generation_choices.placeholder_count;
+  count = count.value_or(placeholder_count);
   std::optional<Result<RecoveryDraft>> result;
   host_.get_node<RecoveryClient>().start_draft(std::move(request),
                                                [&](Result<RecoveryDraft> draft) { result = std::move(draft); });
@@ -35,8 +37,7 @@ RecoveryDraft RecoveryOperator::create_draft(DraftRequest request) {
 
 Status RecoveryOperator::apply_draft(const RecoveryDraft& draft) {
   std::optional<Status> result;
-  host_.get_node<RecoveryClient>().start_application(draft.signed_recovery, 20s,
-                                                     [&](Status status) { result = std::move(status); });
+  host_.get_node<RecoveryClient>().start_application(draft, 20s, [&](Status status) { result = std::move(status); });
   cluster_.wait_until("the holders have answered the recovery", [&] { return result.has_value(); });
   return *result;
 }

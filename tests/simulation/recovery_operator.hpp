@@ -8,6 +8,9 @@ namespace proofledger {
 /// Governance, with the shipped RecoveryClient on a host of its own. Its operations advance the clock.
 class RecoveryOperator {
  public:
+  /// The default of its drafts. The checkers visit every account after each block.
+  static constexpr uint32_t placeholder_count = 50;
+
   /// The cluster must have governance keys.
   explicit RecoveryOperator(SimulatedCluster& cluster);
   RecoveryOperator(const RecoveryOperator&) = delete;

@@ -167,6 +167,12 @@ Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) co
                      hash_subtree(first_id + left_count, account_count - left_count));
 }
 
+void ReferenceModel::start_generation(const GenerationStart& start) {
+  ++registry_.sequence;
+  registry_.generations.push_back(start.generation);
+  wallets_.resize(wallets_.size() + start.placeholder_count, {.salt = 1, .mode = AccountMode::placeholder});
+}
+
 ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainContext& chain)
     : registry_{.currencies = chain.genesis.currencies},
       chain_id_(chain.chain_id),

@@ -25,6 +25,9 @@ class ReferenceModel {
   /// Executes a transaction that is not skipped, and uses its attempts but not its nonce.
   Outcome execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor);
 
+  /// Applies a start that is valid.
+  void start_generation(const GenerationStart& start);
+
   const Registry& get_registry() const { return registry_; }
   bool has_role(const RoleAssignment& assignment) const;
   uint32_t get_account_count() const { return static_cast<uint32_t>(wallets_.size()); }

@@ -175,10 +175,11 @@ struct RecoveryStatus {
   bool operator==(const RecoveryStatus&) const = default;
 };
 
-/// A CustodyCertificate is sent on connect, for each certified fork. So is the latest SignedRecovery.
+/// A CustodyCertificate is sent on connect, for each certified fork. So are the latest SignedRecovery and
+/// a pending StartGeneration.
 using OrderingMessage = std::variant<HolderStatus, BlockOrder, ManifestRequest, ManifestResponse, BlockRequest,
                                      BlockMissing, AttestationList, CustodyCertificate, HeightProbe, HeightReport,
-                                     ReleaseGrant, RecoveryStatus, SignedRecovery>;
+                                     ReleaseGrant, RecoveryStatus, SignedRecovery, StartGeneration>;
 
 /// An unordered batch.
 struct LaneBatch {

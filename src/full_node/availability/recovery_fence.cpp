@@ -1,7 +1,6 @@
 #include "availability/recovery_fence.hpp"
 
 #include "chain/release_quorum.hpp"
-#include "storage/value_file.hpp"
 
 namespace proofledger {
 namespace {
@@ -15,30 +14,16 @@ RecoveryId get_recovery_id(const SignedRecovery& signed_recovery) {
   return {signed_recovery.recovery.lock.vote.epoch, signed_recovery.recovery.view_floor};
 }
 
-/// Returns nothing for a missing, corrupt or unreadable file, which the peers replace. Throws IoError for an intact one
-/// of another kind, version or chain.
-std::optional<SignedRecovery> read_recovery(const HolderContext& context, const std::filesystem::path& path) {
-  Result<std::optional<SignedRecovery>> recovery;
-  try {
-    recovery = read_value_file<std::optional<SignedRecovery>>(context.runtime.file_system, path,
-                                                              {recovery_format, context.chain->chain_id});
-  } catch (const IoError& error) {
-    context.runtime.logger.warn("ignoring the unreadable {}: {}", path.string(), error.what());
-  }
-  if (!recovery) throw IoError(fmt::format("{} ({})", recovery.error().message, recovery.error().code));
-  return *recovery;
-}
-
 }  // namespace
 
 RecoveryFence::RecoveryFence(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
       context_(dependencies_.context),
       verify_queue_(context_.runtime.scheduler.create_job_queue("recovery-check", 1)),
-      write_queue_(context_.runtime.scheduler.create_job_queue("recovery-write", 1)),
+      file_(context_, dependencies_.path, recovery_format),
       links_(producer_count_max),
       is_verifying_(producer_count_max) {
-  const std::optional<SignedRecovery> recovery = read_recovery(context_, dependencies_.path);
+  const std::optional<SignedRecovery> recovery = file_.read_value();
   // If the hand-overs to its epoch are lost, the chain may continue in an earlier one, whose recoveries have lower ids.
   if (recovery && get_recovery_id(*recovery).epoch <= context_.get_epoch()) set_latest_recovery(*recovery);
   confirmed_id_ = latest_id_;
@@ -53,10 +38,7 @@ void RecoveryFence::adopt_recovery(const SignedRecovery& recovery) {
   if (get_recovery_id(recovery) <= latest_id_) return;
   set_latest_recovery(recovery);
   confirmation_deadline_ = context_.get_time() + confirmation_timeout;
-  write_queue_.submit(
-      [&file_system = context_.runtime.file_system, path = dependencies_.path, chain_id = context_.chain->chain_id,
-       value = std::optional(recovery)] { write_value_file(file_system, path, {recovery_format, chain_id}, value); },
-      [] {});
+  file_.write_value(recovery, [] {});
   dependencies_.on_adopted();
   update_links();
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "availability/peer_table.hpp"
+#include "availability/holder_file.hpp"
 #include "chain/epoch_source.hpp"
 
 namespace proofledger {
@@ -63,7 +63,7 @@ class RecoveryFence {
   const Dependencies dependencies_;
   const HolderContext& context_;
   JobQueue& verify_queue_;
-  JobQueue& write_queue_;
+  HolderFile<SignedRecovery> file_;
   std::vector<Link> links_;
   /// By holder index. It outlives a link, so that each peer has at most one job or retry delay.
   std::vector<bool> is_verifying_;

@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/hex.hpp"
+#include "crypto/hash.hpp"
 #include "diagnosis/report_fields.hpp"
+#include "net/http_json.hpp"
 
 namespace proofledger {
 namespace {
@@ -34,6 +37,40 @@ std::optional<Finding> find_header_conflict(std::span<const NodeReport> reports)
   return std::nullopt;
 }
 
+std::optional<Finding> find_reported_conflict(std::span<const NodeReport> reports) {
+  const NodeReport* lowest = nullptr;
+  std::vector<std::string> names;
+  for (const NodeReport& report : reports) {
+    const uint64_t height = get_number(report, "conflict_height");
+    if (height == 0) continue;
+    names.push_back(get_node_name(report));
+    if (lowest == nullptr || height < get_number(*lowest, "conflict_height")) lowest = &report;
+  }
+  if (lowest == nullptr) return std::nullopt;
+  const auto get_hash = [&](std::string_view name) {
+    return parse_fixed_hex<Hash>(get_string_member(lowest->status, name)).value_or(Hash());
+  };
+  return Finding{
+      "finality_conflict",
+      fmt::format("A client has a finality certificate for header {} at height {}, where {} has header {}. "
+                  "Final blocks were lost without a declaration, as by a rollback of every disk, or a copy "
+                  "of the cluster runs. Stop payments and the opening of wallets. The certificate is in "
+                  "evidence/conflicting-finality on {}.",
+                  format_hex(get_hash("conflict_header_hash")), get_number(*lowest, "conflict_height"),
+                  get_node_name(*lowest), format_hex(get_hash("conflict_own_header_hash")), format_names(names)),
+      names};
+}
+
+std::optional<Finding> find_pending_generation(std::span<const NodeReport> reports) {
+  const std::vector<std::string> names = list_nodes_with(reports, "generation_pending", 1);
+  if (names.empty()) return std::nullopt;
+  return Finding{"generation_pending",
+                 fmt::format("A recovery's generation has not started on {}, and they serve no client until it has. If "
+                             "that lasts, start the holders that have the kept blocks, or draft another recovery.",
+                             format_names(names)),
+                 names};
+}
+
 std::optional<Finding> find_nodes_in_later_epoch(std::span<const NodeReport> reports) {
   std::vector<uint64_t> holder_epochs;
   for (const NodeReport& report : reports) {
@@ -59,7 +96,8 @@ std::optional<Finding> find_nodes_in_later_epoch(std::span<const NodeReport> rep
 
 std::vector<Finding> list_fork_findings(std::span<const NodeReport> reports) {
   std::vector<Finding> findings;
-  for (std::optional<Finding> finding : {find_header_conflict(reports), find_nodes_in_later_epoch(reports)}) {
+  for (std::optional<Finding> finding : {find_header_conflict(reports), find_reported_conflict(reports),
+                                         find_nodes_in_later_epoch(reports), find_pending_generation(reports)}) {
     if (finding) findings.push_back(std::move(*finding));
   }
   return findings;

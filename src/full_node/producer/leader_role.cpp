@@ -161,12 +161,17 @@ bool LeaderRole::cut_block() {
   expected_proposal_time_ = now + (now - std::exchange(proposal_time_, now));
   // With a longer interval, proving is the bottleneck, and an early block would only add a merge.
   const Duration interval = context_.settings.block_interval;
-  return can_order_block() && context_.pool.get_transaction_count() != 0 && context_.get_block_interval() == interval &&
-         last_block_time_ && now >= *last_block_time_ + interval / 2 && append_block();
+  return can_order_block() && context_.generation_guard.allows_transactions() &&
+         context_.pool.get_transaction_count() != 0 && context_.get_block_interval() == interval && last_block_time_ &&
+         now >= *last_block_time_ + interval / 2 && append_block();
 }
 
 bool LeaderRole::order_block() {
   if (!can_order_block()) return false;
+  if (!context_.generation_guard.allows_transactions()) {
+    const BatchPtr batch = context_.generation_guard.seal_start_batch();
+    return batch && append_block(batch);
+  }
   const uint64_t capacity = context_.get_tail_capacity();
   const size_t pooled_count = context_.pool.get_transaction_count();
   if (!last_block_time_ && context_.get_block_interval() == context_.settings.block_interval) {
@@ -191,16 +196,17 @@ bool LeaderRole::order_block() {
   return false;
 }
 
-bool LeaderRole::append_block() {
+bool LeaderRole::append_block(const BatchPtr& only_batch) {
   const std::optional<uint64_t> timestamp_ms = context_.clock.choose_timestamp();
   if (!timestamp_ms) return false;
   // The whole tail is executed, so none of it is withheld.
   available_tail_height_.reset();
   last_block_time_ = context_.holder.get_time();
   context_.change_guard.drop_unsafe_batches();
-  OrderedBlockPtr block =
-      create_block(context_.tree.get_tip(), *timestamp_ms,
-                   context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())));
+  OrderedBlockPtr block = create_block(
+      context_.tree.get_tip(), *timestamp_ms,
+      only_batch ? std::vector{only_batch}
+                 : context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())));
   ++block_count_;
   context_.holder.peers.broadcast(Channel::ordering,
                                   encode_shared<OrderingMessage>(BlockOrder{view_.view, block->get_manifest()}));

@@ -39,7 +39,8 @@ class LeaderRole {
   Height find_due_height(const Progress& progress) const;
   uint64_t get_block_size_max() const;
   bool can_order_block() const;
-  bool append_block();
+  /// Appends `only_batch`, or else batches of the pool.
+  bool append_block(const BatchPtr& only_batch = nullptr);
   bool have_holders_reported() const;
   void drop_unprovable_blocks();
 

@@ -42,7 +42,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
       may_hold_submissions_(dependencies.may_hold_submissions),
       fence_({.context = holder_,
               .epochs = dependencies.epochs,
-              .path = dependencies.recovery_path,
+              .path = dependencies.consensus_directory / "recovery",
               .may_hold_submissions = may_hold_submissions_,
               .on_adopted = std::bind_front(&OrderingService::handle_adopted_recovery, this),
               .on_confirmed = std::bind_front(&OrderingService::handle_confirmed_recovery, this)}),
@@ -83,19 +83,15 @@ OrderingService::OrderingService(const Dependencies& dependencies)
              dependencies.block_store.list_blocks(dependencies.final_height + 1)),
       change_guard_(holder_, tree_, pool_, custody_, dependencies.settings.allows_copy_loss,
                     dependencies.removes_needed_copies),
-      context_{holder_,
-               dependencies.settings,
-               tree_,
-               pool_,
-               writer_,
-               exchange_,
-               custody_,
-               dependencies.pipeline,
-               clock_,
-               change_guard_,
-               delay_meter_,
-               fence_,
-               dependencies.leader_timeout},
+      generation_guard_({.context = holder_,
+                         .tree = tree_,
+                         .pipeline = dependencies.pipeline,
+                         .custody = custody_,
+                         .path = dependencies.consensus_directory / "generation",
+                         .find_locked_height = std::bind_front(&OrderingService::find_locked_height, this)}),
+      context_{holder_,           dependencies.settings,      tree_,  pool_,         writer_,      exchange_,
+               custody_,          dependencies.pipeline,      clock_, change_guard_, delay_meter_, fence_,
+               generation_guard_, dependencies.leader_timeout},
       announced_heads_(producer_count_max) {}
 
 void OrderingService::start_epoch(const ChainContext& previous) {
@@ -134,13 +130,19 @@ std::optional<BlockKey> OrderingService::find_leader_head() const {
   return announced_heads_[view_->leader].second;
 }
 
-Height OrderingService::find_certified_height() const {
-  Height height = std::max(custody_.get_available_height(), view_ ? view_->base.height : 0);
+Height OrderingService::find_locked_height() const {
+  Height height = tree_.get_final_height();
+  if (view_ && tree_.is_on_chain(get_block_key(view_->base))) height = std::max(height, view_->base.height);
   // After a restart of all holders, only the voting records have the custody certificate of a locked block.
   for (const BlockKey& block : locked_blocks_) {
     if (tree_.is_on_chain(block)) height = std::max(height, block.height);
   }
   return height;
+}
+
+Height OrderingService::find_certified_height() const {
+  return std::max({custody_.get_available_height(), view_ ? view_->base.height : 0, find_locked_height(),
+                   generation_guard_.get_kept_height()});
 }
 
 std::optional<Height> OrderingService::find_timely_height() {
@@ -183,9 +185,11 @@ void OrderingService::update_tip() {
   if (leader_) {
     followed_head_ = {};
     if (!load_recovered_tail()) return;
+    if (generation_guard_.is_kept_tip_unlinked()) return missing_manifest_.reset();
     missing_manifest_ = leader_->update_tip(inherited_tips_, recovered_blocks_);
     if (!is_leading()) return;
     recovered_blocks_.clear();
+    generation_guard_.select_tip();
     // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
     const std::optional<Height> height = find_timely_height();
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
@@ -216,9 +220,10 @@ void OrderingService::update_data() {
   fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
   const std::optional<Height> timely_height = find_timely_height();
   fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
-                  missing_manifest_);
+                  missing_manifest_ ? missing_manifest_ : generation_guard_.find_missing_manifest());
   const Height accepted_height =
-      change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height;
+      std::min(change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height,
+               generation_guard_.find_accepted_height());
   custody_.set_attested_height_max(std::min(accepted_height, timely_height.value_or(0)));
   custody_.update();
   releases_.update_stored_height();
@@ -315,6 +320,7 @@ void OrderingService::handle_connect(uint32_t peer_index) {
 }
 
 void OrderingService::resend_custody(uint32_t peer_index) {
+  generation_guard_.send_pending_start(peer_index);
   custody_.resend_attestations(peer_index);
   for (const BlockKey& tip : find_certified_forks(tree_, custody_).tips) {
     holder_.peers.send(peer_index, Channel::ordering, encode_shared<OrderingMessage>(*custody_.find_certificate(tip)));
@@ -339,6 +345,7 @@ Status OrderingService::handle_ordering_message(uint32_t sender_index, ByteSpan 
                  [&](ReleaseGrant& grant) { releases_.handle_grant(sender_index, grant); },
                  [&](RecoveryStatus& recovery_status) { fence_.handle_status(sender_index, recovery_status); },
                  [&](SignedRecovery& recovery) { fence_.handle_recovery(sender_index, std::move(recovery)); },
+                 [&](StartGeneration& operation) { generation_guard_.adopt_start(operation); },
                  [&](BlockMissing& missing) { fetcher_.handle_missing(sender_index, missing.block); },
                  [&](CustodyCertificate& certificate) {
                    if (is_same_epoch) status = custody_.handle_certificate(certificate);

@@ -27,9 +27,10 @@ class OrderingService {
     StageTimer& stage_timer;
     Duration leader_timeout;
     ChangeGuard::DeltaPredicate removes_needed_copies;
+    /// Has the files of RecoveryFence and GenerationGuard.
+    std::filesystem::path consensus_directory;
     // See RecoveryFence for these.
     const EpochSource& epochs;
-    std::filesystem::path recovery_path;
     std::function<bool()> may_hold_submissions;
   };
 
@@ -72,7 +73,8 @@ class OrderingService {
   void reset_chain();
 
   void handle_connect(uint32_t peer_index);
-  /// Sends the attestations and certified forks that a holder ignored while it was in an earlier epoch.
+  /// Sends the attestations, certified forks and pending generation that a holder ignored while it was in an earlier
+  /// epoch.
   void resend_custody(uint32_t peer_index);
   Status handle_ordering_message(uint32_t sender_index, ByteSpan message);
 
@@ -100,6 +102,8 @@ class OrderingService {
   DelayMeter& get_delay_meter() { return delay_meter_; }
   RecoveryFence& get_fence() { return fence_; }
   const RecoveryFence& get_fence() const { return fence_; }
+  GenerationGuard& get_generation_guard() { return generation_guard_; }
+  const GenerationGuard& get_generation_guard() const { return generation_guard_; }
   Lane& get_lane() { return lane_; }
   BatchExchange& get_exchange() { return exchange_; }
   BlockFetcher& get_fetcher() { return fetcher_; }
@@ -115,7 +119,9 @@ class OrderingService {
   void handle_confirmed_recovery(bool is_missed);
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
-  /// Returns the height up to which the chain has had custody, or lies below the view's base.
+  /// Returns the height of the highest block of the chain that is final, the view's base, or locked by validators.
+  Height find_locked_height() const;
+  /// Returns the height up to which the chain has had custody, lies below the view's base, or is kept by a recovery.
   Height find_certified_height() const;
   /// See BlockClock::find_acceptable_height().
   std::optional<Height> find_timely_height();
@@ -148,6 +154,7 @@ class OrderingService {
   Lane lane_;
   BlockClock clock_;
   ChangeGuard change_guard_;
+  GenerationGuard generation_guard_;
   ProducerContext context_;
   AdmissionWindow window_{holder_.chain->genesis.proof_profile, context_.settings.queue_delay_max, holder_.self_index};
   uint64_t executed_transaction_count_ = 0;

@@ -8,6 +8,7 @@
 #include "execution/pipeline.hpp"
 #include "producer/block_clock.hpp"
 #include "producer/change_guard.hpp"
+#include "producer/generation_guard.hpp"
 #include "producer/settings.hpp"
 #include "producer/tail_limit.hpp"
 
@@ -27,6 +28,7 @@ struct ProducerContext {
   ChangeGuard& change_guard;
   const DelayMeter& delay_meter;
   const RecoveryFence& fence;
+  const GenerationGuard& generation_guard;
   Duration leader_timeout;
   /// It follows the prover threads that the producers report.
   uint64_t tail_size_max = compute_tail_size_max(settings);

@@ -44,10 +44,15 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                  .stage_timer = stage_timer_,
                  .leader_timeout = options_.consensus.leader_timeout,
                  .removes_needed_copies = std::bind_front(&ProducerNode::removes_needed_copies, this),
+                 .consensus_directory = options_.data_directory / "consensus",
                  .epochs = *epochs_,
-                 .recovery_path = options_.data_directory / "consensus" / "recovery",
                  .may_hold_submissions = [this] { return catch_up_height_.has_value(); }}),
       final_headers_(holder_, *header_store_, *block_store_, pipeline_, ordering_.get_tree()),
+      conflicts_({.context = holder_,
+                  .epochs = *epochs_,
+                  .header_store = *header_store_,
+                  .pipeline = pipeline_,
+                  .path = options_.data_directory / "evidence" / "conflicting-finality"}),
       proving_({.context = holder_,
                 .costs = costs_,
                 .verifier = verifier_,
@@ -115,6 +120,7 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
     if (is_starting_ && is_ready() && has_all_links()) is_starting_ = false;
     broadcast_status();
     if (has_all_final_blocks()) ordering_.restore_forks();
+    conflicts_.check_deferred_proofs();
   });
 }
 
@@ -258,6 +264,18 @@ void ProducerNode::on_challenge_joined() {
   request_update();
 }
 
+uint64_t ProducerNode::adopt_generation_start(const StartGeneration& operation) {
+  ordering_.get_generation_guard().adopt_start(operation);
+  return ordering_.get_generation_guard().get_durable_number();
+}
+
+HolderInventory ProducerNode::collect_inventory(Height final_height) {
+  return {.account_count = pipeline_.get_executor().get_account_count(),
+          .finalized_generation = pipeline_.get_executor().get_finalized_registry().get_generation(),
+          .pending_start = ordering_.get_generation_guard().find_pending_start(),
+          .stored_blocks = block_scanner_.list_stored_blocks(final_height)};
+}
+
 void ProducerNode::on_finalized(const FinalityProof& proof) {
   final_headers_.handle_finalized(proof);
   ordering_.get_releases().handle_finalized(proof);
@@ -290,6 +308,8 @@ void ProducerNode::cut_block() {
 bool ProducerNode::has_caught_up() const {
   // A snapshot, or the replay after a start, can lead above the released height.
   if (pipeline_.get_finalized_height() > ordering_.get_releases().get_released_height()) return false;
+  // Kept blocks may be missing from the state, and clients would sign for the previous generation.
+  if (ordering_.get_generation_guard().is_pending()) return false;
   return !is_draining_ && has_current_state() && !is_replaying();
 }
 

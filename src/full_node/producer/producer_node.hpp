@@ -1,11 +1,13 @@
 #pragma once
 
 #include "availability/quorum_continuity.hpp"
+#include "producer/conflict_monitor.hpp"
 #include "producer/degradation_monitor.hpp"
 #include "producer/final_header_queue.hpp"
 #include "producer/ordering_service.hpp"
 #include "producer/producer.hpp"
 #include "producer/snapshot_taker.hpp"
+#include "producer/stored_block_scanner.hpp"
 #include "proof/epoch_verifier.hpp"
 #include "proving/proving_service.hpp"
 #include "recovery/recovery_service.hpp"
@@ -50,6 +52,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   bool is_proving_inherited_blocks() const override;
   void on_challenge_joined() override;
   void on_recovery_adopted(const SignedRecovery& recovery) override { ordering_.get_fence().adopt_recovery(recovery); }
+  uint64_t adopt_generation_start(const StartGeneration& operation) override;
+  HolderInventory collect_inventory(Height final_height) override;
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;
   std::optional<ChainExtension> find_extension(const BlockReference& parent,
@@ -87,6 +91,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
                  std::function<void(std::optional<IdProof>)> on_done) override {
     pipeline_.prove_finalized_ids(account_id, std::move(ids), std::move(on_done));
   }
+  void report_conflict(const FinalityProof& proof) override { conflicts_.handle_report(proof); }
   void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
   bool removes_needed_copies(const MembershipDelta& delta) const override {
     if (!check_quorum_continuity(holder_.chain->membership, delta)) return true;
@@ -154,7 +159,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   Pipeline pipeline_;
   StageTimer stage_timer_{holder_.runtime.scheduler};
   OrderingService ordering_;
+  StoredBlockScanner block_scanner_{holder_, *block_store_};
   FinalHeaderQueue final_headers_;
+  ConflictMonitor conflicts_;
   ProvingService proving_;
   std::unique_ptr<ClientService> clients_;
   SnapshotTaker snapshots_;

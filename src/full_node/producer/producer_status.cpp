@@ -11,6 +11,7 @@ NodeStatus ProducerNode::get_status() const {
   proving_.add_status(status, time_ms);
   stage_timer_.add_status(status);
   recovery_.add_status(status);
+  conflicts_.add_status(status);
   add_holder_status(status);
   const bool has_history = recovery_.get_history_state() == HistoryState::complete;
   status.is_ready = is_ready() && has_history;
@@ -41,6 +42,8 @@ NodeStatus ProducerNode::get_status() const {
   status.numbers["unfinalized_transfers"] = pipeline_.count_transactions();
   status.numbers["unordered_transfers"] = ordering_.get_pooled_transaction_count();
   status.numbers["finalized_transfers_total"] = finalized_transaction_count_;
+  status.numbers["generation"] = pipeline_.get_executor().get_finalized_registry().get_generation();
+  status.numbers["generation_pending"] = ordering_.get_generation_guard().is_pending();
   status.numbers["dropped_blocks_total"] = rolled_back_block_count_;
   return status;
 }

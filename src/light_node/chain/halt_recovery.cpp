@@ -19,6 +19,12 @@ bool is_oversized(const QuorumCertificate& certificate) {
   return certificate.aggregate.signers.bits.size() > member_count_max / 8;
 }
 
+bool is_valid_inventory(const HolderInventory& inventory, NodeRole role) {
+  if (role != NodeRole::producer) return encode(inventory) == encode(HolderInventory());
+  return inventory.stored_blocks.blocks.size() <= stored_block_count_max &&
+         !(inventory.finality_certificate && is_oversized(*inventory.finality_certificate));
+}
+
 bool is_oversized(const ConsensusState& state) {
   return is_oversized(state.highest_certificate) ||
          (state.previous_certificate && is_oversized(*state.previous_certificate)) ||
@@ -91,6 +97,7 @@ SignedReport sign_report(const ChainContext& chain, const SigningKey& identity_k
 Status verify_report(const ChainContext& chain, const SignedReport& signed_report) {
   const auto& [report, signature] = signed_report;
   if (report.node.role == NodeRole::prover || !chain.is_member(report.node) || is_oversized(report.state) ||
+      !is_valid_inventory(report.state.holder, report.node.role) ||
       !verify_signature(chain.get_identity_key(report.node), hash_report(chain, report).bytes, signature)) {
     return make_error("report_invalid", "the report of {} is oversized, or not signed by that holder or validator",
                       format_node_id(report.node));

@@ -7,13 +7,17 @@
 // precedes its start, and an upper bound on that stays true however late it arrives. Any later process has another id.
 
 #include "chain/block_link.hpp"
-#include "chain/membership_delta.hpp"
+#include "chain/generation.hpp"
 #include "chain/vote_tips.hpp"
 
 namespace proofledger {
 
 /// Leaves room for later views below 2^40.
 inline constexpr View view_floor_max = 1'000'000'000'000;
+
+/// The unit of a view floor, which is a Unix time. Honest producers use at most 10 views a second. At 250 a second,
+/// view_floor_max lasts until the year 2096.
+inline constexpr uint64_t milliseconds_per_view = 4;
 
 inline constexpr size_t locked_link_count_max = 64;
 
@@ -70,6 +74,34 @@ SignedSurvey sign_survey(const ChainContext& chain, const SigningKey& key, uint6
 Status check_survey_signer(const ChainContext& chain, const PublicKey& signer);
 Status verify_survey(const ChainContext& chain, const SignedSurvey& signed_survey);
 
+inline constexpr size_t stored_block_count_max = 16000;
+
+/// A provable block above a holder's final height. Only its ancestry can be verified.
+struct StoredBlock {
+  BlockKey parent;
+  BlockLink link;
+  uint64_t timestamp_ms = 0;
+  uint32_t transaction_count = 0;
+};
+
+struct StoredBlockList {
+  /// False while the holder reads its blocks, and if it has more than stored_block_count_max.
+  bool is_complete = false;
+  std::vector<StoredBlock> blocks;
+};
+
+/// What a recovery needs from a holder to start a generation.
+struct HolderInventory {
+  std::optional<QuorumCertificate> finality_certificate;
+  /// Of the last final header.
+  uint64_t final_timestamp_ms = 0;
+  uint32_t account_count = 0;
+  uint64_t finalized_generation = 0;
+  /// Of a later generation. A holder that replays its blocks may not have reached it yet.
+  std::optional<StartGeneration> pending_start;
+  StoredBlockList stored_blocks;
+};
+
 /// What a node knows of its epoch's consensus.
 struct ConsensusState {
   /// For a validator, at least its lock.
@@ -83,6 +115,8 @@ struct ConsensusState {
   Epoch stored_epoch = 0;
   /// Of the node's last final header.
   Height final_height = 0;
+  /// Empty for a validator.
+  HolderInventory holder;
   // The other fields describe a validator.
   bool has_record = false;
   bool is_abstaining = false;

@@ -13,6 +13,8 @@ class ConsensusEngine : public Node {
   virtual void apply_recovery(const HaltRecovery& recovery, bool is_named) = 0;
   /// Precedes apply_recovery().
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
+  /// Passes the unverified `operation` to a holder. Returns the number of a GenerationAnnouncement.
+  virtual uint64_t adopt_generation_start(const StartGeneration& /*operation*/) { return 0; }
 };
 
 }  // namespace proofledger

@@ -57,6 +57,10 @@ class ConsensusHost {
   virtual void on_challenge_joined() = 0;
   /// Reports each verified halt recovery before consensus applies it.
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
+  /// See ConsensusEngine.
+  virtual uint64_t adopt_generation_start(const StartGeneration& /*operation*/) { return 0; }
+  /// Returns all of a report's inventory but its certificate and timestamp.
+  virtual HolderInventory collect_inventory(Height /*final_height*/) { return {}; }
   /// `proof` continues the previous one, and is already readable from the HeaderStore.
   virtual void on_finalized(const FinalityProof& proof) = 0;
   /// Called once, when a certificate covers this process's restart challenge. Every block that was final before the

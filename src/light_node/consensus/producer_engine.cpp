@@ -92,11 +92,19 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
 
   ConsensusState get_consensus_state() const override {
     const StoredFinality stored = get_stored_finality(follower_.get_headers().get_store());
+    HolderInventory inventory = host_.collect_inventory(stored.height);
+    inventory.finality_certificate = follower_.get_finality_certificate();
+    inventory.final_timestamp_ms = follower_.get_headers().get_final_header().timestamp_ms;
     return {.highest_certificate = follower_.get_highest_certificate(),
             .previous_certificate = follower_.get_previous_certificate(),
             .durable_height = host_.get_durable_height(),
             .stored_epoch = stored.epoch,
-            .final_height = stored.height};
+            .final_height = stored.height,
+            .holder = std::move(inventory)};
+  }
+
+  uint64_t adopt_generation_start(const StartGeneration& operation) override {
+    return host_.adopt_generation_start(operation);
   }
 
   void on_recovery_adopted(const SignedRecovery& recovery) override { host_.on_recovery_adopted(recovery); }

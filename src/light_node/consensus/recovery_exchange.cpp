@@ -24,7 +24,13 @@ Status RecoveryExchange::handle_message(NodeId peer, const HaltMessage& message)
                                [&](const RecoveryAnnouncement& announcement) {
                                  handle_announcement(peer, announcement);
                                  return Status();
-                               }},
+                               },
+                               [&](const StartGeneration& operation) {
+                                 const uint64_t number = dependencies_.engine.adopt_generation_start(operation);
+                                 send_message(peer, encode_halt_message(GenerationAnnouncement{number}));
+                                 return Status();
+                               },
+                               [](const GenerationAnnouncement&) { return Status(); }},
                     message);
 }
 

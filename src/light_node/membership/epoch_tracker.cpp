@@ -17,6 +17,8 @@ constexpr ptrdiff_t client_batch_count_max = 4;
 constexpr size_t batch_overhead_size = 16;
 /// A process id for each validator, and ample room for a certificate and the signatures.
 constexpr size_t halt_message_size_max = member_count_max * sizeof(Hash) + (size_t{16} << 10);
+/// A holder's report also lists its stored blocks.
+constexpr size_t member_halt_message_size_max = halt_message_size_max + (stored_block_count_max * sizeof(StoredBlock));
 constexpr size_t halt_message_tag = boost::mp11::mp_find<MembershipMessage, HaltMessage>::value;
 
 SharedBytes encode_batch(std::vector<Handover> handovers) {
@@ -70,7 +72,8 @@ void EpochTracker::on_disconnected(NodeId peer) {
 
 Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
   const bool is_halt_message = !message.empty() && message.front() == halt_message_tag;
-  if (message.size() > (is_halt_message ? halt_message_size_max : handover_batch_size_max + batch_overhead_size)) {
+  const size_t halt_size_max = peer.role == NodeRole::client ? halt_message_size_max : member_halt_message_size_max;
+  if (message.size() > (is_halt_message ? halt_size_max : handover_batch_size_max + batch_overhead_size)) {
     return make_error("message_too_large", "membership message has {} bytes", message.size());
   }
   auto decoded = decode<MembershipMessage>(message);

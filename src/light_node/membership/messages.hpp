@@ -26,7 +26,13 @@ struct RecoveryAnnouncement {
   View view_floor = 0;
 };
 
-using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery>;
+/// A holder's answer to a client's StartGeneration: the highest generation number that it has synced or finalized.
+struct GenerationAnnouncement {
+  uint64_t number = 0;
+};
+
+using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery, StartGeneration,
+                                 GenerationAnnouncement>;
 using MembershipMessage = std::variant<EpochStatus, HandoverBatch, HaltMessage>;
 
 inline SharedBytes encode_halt_message(HaltMessage message) {

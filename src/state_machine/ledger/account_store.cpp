@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "ledger/application.hpp"
+#include "ledger/generation_rules.hpp"
 
 namespace proofledger {
 namespace {
@@ -68,6 +69,18 @@ void AccountStore::execute(const Block& block, size_t count, TransitionContext& 
   }
 }
 
+const GenerationStart* AccountStore::execute_generation_start(const Block& block, const TransitionContext& context) {
+  const GenerationStart* start = evaluate_generation_start(block.descriptor, block.transactions, context, registry_);
+  if (start != nullptr) start_generation(*start);
+  return start;
+}
+
+void AccountStore::start_generation(const GenerationStart& start) {
+  apply_generation_start(registry_, start);
+  const AccountRecord placeholder = make_placeholder_record();
+  for (uint32_t index = 0; index < start.placeholder_count; ++index) records_.push_back(placeholder);
+}
+
 void AccountStore::apply(ExecutedSpan executed) {
   versions_.open_block(executed.descriptor, registry_);
   ids_.select_block(executed.descriptor.height);
@@ -76,10 +89,15 @@ void AccountStore::apply(ExecutedSpan executed) {
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome != nullptr) apply_transaction(executed.transactions[index], *outcome, executed.descriptor);
   }
+  if (executed.generation_start != nullptr) start_generation(*executed.generation_start);
 }
 
 void AccountStore::revert(ExecutedSpan executed) {
   ids_.select_block(executed.descriptor.height);
+  if (executed.generation_start != nullptr) {
+    records_.resize(records_.size() - executed.generation_start->placeholder_count);
+    revert_generation_start(registry_);
+  }
   size_t outcome_count = 0;
   for (size_t index = executed.transactions.size(); index-- > 0;) {
     // Going backward, a batch is entered at its last index.

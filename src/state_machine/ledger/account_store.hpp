@@ -12,9 +12,12 @@ struct ExecutedSpan {
   const BlockDescriptor& descriptor;
   std::span<const Transaction> transactions;
   std::span<const ExecutionResult> results;
+  /// Set if the span is the only transaction of a block that starts a generation.
+  const GenerationStart* generation_start = nullptr;
 
   ExecutedSpan get_subspan(size_t begin, size_t end) const {
-    return {descriptor, transactions.subspan(begin, end - begin), results.subspan(begin, end - begin)};
+    return {descriptor, transactions.subspan(begin, end - begin), results.subspan(begin, end - begin),
+            begin < end ? generation_start : nullptr};
   }
 
   /// Calls visit(transaction, outcome) for each transaction that has an outcome, in order.
@@ -27,7 +30,8 @@ struct ExecutedSpan {
 };
 
 inline ExecutedSpan get_executed_span(const ExecutedBlock& executed) {
-  return {executed.block->descriptor, executed.block->transactions, executed.results.results};
+  return {executed.block->descriptor, executed.block->transactions, executed.results.results,
+          executed.generation_start};
 }
 
 /// All accounts, their ids and the registry in two versions: current and finalized. A rollback can stop at any
@@ -48,6 +52,8 @@ class AccountStore {
   /// Evaluates and applies the next `count` transactions of `block`, and appends to its `results`. Resets
   /// context.membership if they change it.
   void execute(const Block& block, size_t count, TransitionContext& context, std::vector<ExecutionResult>& results);
+  /// Applies and returns the start of a generation if `block`, which execute() has finished, has a valid one.
+  const GenerationStart* execute_generation_start(const Block& block, const TransitionContext& context);
   /// Applies transactions that were executed on an equal current state.
   void apply(ExecutedSpan executed);
   /// Undoes the most recently applied transactions, which must be unfinalized.
@@ -81,6 +87,7 @@ class AccountStore {
   StateReader make_reader() const;
   auto make_writer();
   void apply_transaction(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor);
+  void start_generation(const GenerationStart& start);
   void prefetch_records(std::span<const Transaction> transactions) const;
   /// Is called for each `index` of a forward pass.
   void prefetch_ahead(std::span<const Transaction> transactions, size_t index) const;

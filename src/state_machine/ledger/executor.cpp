@@ -89,6 +89,7 @@ class SequentialExecutor final : public Executor {
     const auto pause = pause_execution();
     const std::shared_ptr<RunningBlock> running = std::move(running_);
     execute_transactions(*running, SIZE_MAX);
+    running->executed->generation_start = store_.execute_generation_start(*running->executed->block, running->context);
     if (running->context.membership == nullptr) record_membership_change(*running->executed);
     return tail_.emplace_back(std::move(running->executed));
   }
@@ -160,19 +161,19 @@ class SequentialExecutor final : public Executor {
 
   std::optional<AccountMode> find_executed_mode(AccountId account_id) const override {
     const auto pause = pause_execution();
-    if (account_id >= store_.get_account_count()) return std::nullopt;
+    if (!has_account(account_id, store_.get_account_count())) return std::nullopt;
     return store_.get_record(account_id).get_mode();
   }
 
   std::optional<AccountMode> find_finalized_mode(AccountId account_id) const override {
     const auto pause = pause_execution();
-    if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
+    if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
     return store_.get_finalized_record(account_id).get_mode();
   }
 
   std::optional<CurrencyCode> find_currency(AccountId account_id) const override {
     const auto pause = pause_execution();
-    if (account_id >= store_.get_account_count()) return std::nullopt;
+    if (!has_account(account_id, store_.get_account_count())) return std::nullopt;
     return store_.get_record(account_id).currency;
   }
 
@@ -218,7 +219,7 @@ class SequentialExecutor final : public Executor {
 
   std::optional<PublicKey> find_finalized_key(AccountId account_id) const override {
     const auto pause = pause_execution();
-    if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
+    if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
     return store_.get_finalized_record(account_id).key;
   }
 
@@ -230,13 +231,13 @@ class SequentialExecutor final : public Executor {
 
   std::optional<Account> find_executed_account(AccountId account_id) const override {
     const auto pause = pause_execution();
-    if (account_id >= store_.get_account_count()) return std::nullopt;
+    if (!has_account(account_id, store_.get_account_count())) return std::nullopt;
     return store_.get_nonce_table().describe_account(store_.get_record(account_id));
   }
 
   std::optional<Account> find_finalized_account(AccountId account_id) const override {
     const auto pause = pause_execution();
-    if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
+    if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
     return store_.get_nonce_table().describe_account(store_.get_finalized_record(account_id));
   }
 
@@ -257,6 +258,11 @@ class SequentialExecutor final : public Executor {
   }
 
  private:
+  /// Returns false for a placeholder. `account_count` is that of the executed or the finalized state.
+  bool has_account(AccountId account_id, uint32_t account_count) const {
+    return account_id < account_count && store_.get_record(account_id).get_mode() != AccountMode::placeholder;
+  }
+
   /// Returns true if transactions remain.
   bool execute_transactions(RunningBlock& running, size_t count_max) {
     const Block& block = *running.executed->block;

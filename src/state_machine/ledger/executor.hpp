@@ -28,6 +28,8 @@ struct ExecutedBlock {
   HashedMembershipPtr next_membership;
   /// The index of the transaction that changes the membership. If there is one, the block is its epoch's last.
   std::optional<uint32_t> change_index;
+  /// Set if the block starts a generation. It points into `block`.
+  const GenerationStart* generation_start = nullptr;
 };
 using ExecutedBlockPtr = std::shared_ptr<const ExecutedBlock>;
 
@@ -42,6 +44,7 @@ enum class NonceState : uint8_t { unused, pending, finalized };
 
 /// The accounts after the last executed block and after the finalized block. It keeps the blocks in between, to undo
 /// them. Except for a governance change, it hashes only slots and checks no signature. One thread makes all calls.
+/// No function that finds an account returns a placeholder.
 class Executor {
  public:
   /// Creates an executor without accounts, whose executed and finalized height is `height`. `chain` is the

@@ -18,7 +18,7 @@ FinalizedTree::Update FinalizedTree::create_update(const StateTree& tree, const 
   const std::span<const Hash> roots = tree.get_level(subtree_level);
   Update update{.subtree_count = roots.size()};
   // A large block changes most subtrees, and copying all roots is cheaper than reading its transactions again.
-  if (executed.block->transactions.size() > roots.size() / 2) {
+  if (executed.block->transactions.size() > roots.size() / 2 || executed.generation_start != nullptr) {
     update.changed_roots.resize(roots.size());
     for (uint32_t index = 0; index < roots.size(); ++index) update.changed_roots[index] = {index, roots[index]};
     return update;

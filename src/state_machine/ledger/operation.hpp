@@ -195,15 +195,6 @@ struct EnableIds {
   bool operator==(const EnableIds&) const = default;
 };
 
-/// Declares a possible loss of blocks. The governance signatures authorize it; the sender is any account.
-struct StartGeneration {
-  GenerationStart start;
-  /// In strictly ascending order of key_index.
-  std::vector<GovernanceSignature> signatures;
-
-  bool operator==(const StartGeneration&) const = default;
-};
-
 // Decoders apply these limits.
 Status check_size_limits(const AtomicTransfer& transfer);
 Status check_size_limits(const Issue& issuance);

@@ -2,7 +2,7 @@
 
 // The part of the state that belongs to no account: the currencies with their supplies, and who may issue and freeze.
 
-#include "chain/membership_delta.hpp"
+#include "chain/generation.hpp"
 #include "chain/outcome.hpp"
 
 namespace proofledger {
@@ -24,18 +24,9 @@ struct RoleAssignment {
   auto operator<=>(const RoleAssignment&) const = default;
 };
 
-/// A declared possible loss of the blocks above a recovery's lock.
-struct Generation {
-  /// The recovery's view floor.
-  uint64_t number = 0;
-  Height lock_height = 0;
-  Hash lock_header_hash;
-
-  bool operator==(const Generation&) const = default;
-};
-
 struct Registry {
-  /// The number of registry changes with an outcome. While it is 0, the registry is that of the genesis.
+  /// The number of registry changes with an outcome, and of generations. While it is 0, the registry is that of the
+  /// genesis.
   uint64_t sequence = 0;
   /// In the order in which they were added.
   std::vector<Currency> currencies;
@@ -84,17 +75,6 @@ struct RegistryDelta {
   std::vector<RoleAssignment> revocations;
 
   bool operator==(const RegistryDelta&) const = default;
-};
-
-/// Like a RegistryDelta, it names the epoch and the registry's sequence in which it applies.
-struct GenerationStart {
-  Epoch epoch = 0;
-  uint64_t sequence = 0;
-  Generation generation;
-  /// The number of unpayable accounts to append, so that no lost address gets a new owner.
-  uint32_t placeholder_count = 0;
-
-  bool operator==(const GenerationStart&) const = default;
 };
 
 /// For each list of a RegistryDelta.

@@ -8,6 +8,7 @@
 #include "ledger/application.hpp"
 #include "ledger/block_progress.hpp"
 #include "ledger/currency_totals.hpp"
+#include "ledger/generation_rules.hpp"
 #include "ledger/packed_transactions.hpp"
 #include "ledger/partial_ids.hpp"
 #include "ledger/partial_tree.hpp"
@@ -50,6 +51,16 @@ class PartialState {
     return result;
   }
 
+  /// Must be the last change. The placeholders exist only in compute_root(), so their number costs nothing.
+  void execute_generation_start(const SegmentWitness& witness, TransitionContext context) {
+    context.account_count = account_count_;
+    const GenerationStart* start =
+        evaluate_generation_start(witness.descriptor, witness.transactions, context, registry_);
+    if (start == nullptr) return;
+    apply_generation_start(registry_, *start);
+    placeholder_count_ = start->placeholder_count;
+  }
+
   /// Returns false if the sender's nonce tree omits a nonce that execute() reads.
   bool are_nonces_revealed(const Transaction& transaction) {
     const AccountRecord* sender = find_record(transaction.sender);
@@ -62,9 +73,12 @@ class PartialState {
   Result<Hash> compute_root() const {
     if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash(), compute_registry_hash());
     const std::vector<Hash> leaves = compute_leaves();
-    const std::optional<Hash> tree_root = compute_multiproof_root({account_count_, account_ids_, leaves, siblings_});
+    const MerkleMultiproof proof{account_count_, account_ids_, leaves, siblings_};
+    const std::optional<Hash> tree_root = placeholder_count_ == 0
+                                              ? compute_multiproof_root(proof)
+                                              : compute_root_with_placeholders(proof, placeholder_count_);
     if (!tree_root) return make_multiproof_error();
-    return hash_state_root(account_count_, *tree_root, compute_registry_hash());
+    return hash_state_root(account_count_ + placeholder_count_, *tree_root, compute_registry_hash());
   }
 
   Result<PartialTree> create_tree() const {
@@ -141,6 +155,7 @@ class PartialState {
   }
 
   uint32_t account_count_;
+  uint32_t placeholder_count_ = 0;
   std::vector<AccountId> account_ids_;
   std::vector<AccountRecord> records_;
   NonceTable nonce_table_;
@@ -280,6 +295,7 @@ Status execute_segment(const ChainContext& chain, const SegmentWitness& witness,
       progress.next_membership_hash = hash_membership(derive_next_membership(chain.membership, transaction));
     }
   }
+  state.execute_generation_start(witness, context);
   expected_totals.add_supply_changes(initial_registry, state.get_registry());
   if (state.compute_totals() != expected_totals) {
     return make_error("supply_not_conserved", "in block {}, the balances and the supply change by different amounts",
@@ -324,7 +340,8 @@ std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transa
   std::vector<AccountId> account_ids;
   for (const Transaction& transaction : transactions) {
     visit_named_accounts(transaction, [&](AccountId account_id) { account_ids.push_back(account_id); });
-    if (std::holds_alternative<OpenAccount>(transaction.operation) || transaction.sender >= account_count)
+    if (std::holds_alternative<OpenAccount>(transaction.operation) ||
+        find_kind<StartGeneration>(transaction.operation) != nullptr || transaction.sender >= account_count)
       account_ids.push_back(account_count - 1);
   }
   std::erase_if(account_ids, [&](AccountId account_id) { return account_id >= account_count; });

@@ -40,7 +40,7 @@ struct SegmentWitness {
 };
 
 /// Returns the ascending ids of the accounts that a witness for `transactions` contains: every existing one of
-/// visit_named_accounts(), and the last account if a transaction may open one or has no existing sender, or if
+/// visit_named_accounts(), and the last account if a transaction may append one or has no existing sender, or if
 /// there is no transaction. The last account's path holds every sibling that appended leaves need.
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count);
 

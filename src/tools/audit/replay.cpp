@@ -143,7 +143,8 @@ void Replay::scan_accounts(const std::function<void(AccountId, const Account&)>&
   const uint32_t account_count = executor_->begin_snapshot();
   for (AccountId account_id = 0; account_id < account_count;) {
     for (const Account& account : executor_->read_snapshot_accounts(scan_chunk_account_count)) {
-      visit(account_id++, account);
+      if (account.mode != AccountMode::placeholder) visit(account_id, account);
+      ++account_id;
     }
   }
 }

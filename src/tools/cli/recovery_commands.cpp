@@ -33,6 +33,8 @@ struct RecoveryOptions {
   std::vector<uint32_t> excluded_validator_indexes;
   std::string expected_digest;
   std::optional<View> view_floor;
+  std::optional<uint32_t> placeholder_count;
+  std::string kept_ordering_id;
   uint32_t survey_seconds = 20;
   uint32_t timeout_seconds = 120;
 };
@@ -101,9 +103,15 @@ Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const Recove
   PROOFLEDGER_RETURN_IF_ERROR(certificates);
   const auto tips = fetch_stored_tips(options, session.genesis->chain_id);
   PROOFLEDGER_RETURN_IF_ERROR(tips);
+  GenerationChoices choices{.placeholder_count = options.placeholder_count};
+  if (!options.kept_ordering_id.empty()) {
+    const auto ordering_id = parse_fixed_hex<Hash>(options.kept_ordering_id);
+    if (!ordering_id) return make_error("usage_invalid", "--keep-block: {}", ordering_id.error().message);
+    choices.kept_ordering_id = *ordering_id;
+  }
   print_progress(fmt::format("collecting the nodes' reports for up to {} s", options.survey_seconds));
   return session.collect_draft({*seed, *certificates, options.accepted_warnings, options.survey_seconds * 1s,
-                                options.view_floor, options.excluded_validator_indexes, *tips});
+                                options.view_floor, options.excluded_validator_indexes, *tips, choices});
 }
 
 Result<RecoveryDraft> load_draft(const RecoveryOptions& options, const RecoverySession& session,
@@ -124,6 +132,35 @@ Status sign_draft(const RecoveryOptions& options, const fs::path& key_file, Reco
   return draft.add_signature(SigningKey(*seed));
 }
 
+boost::json::object describe_chain(const StoredChain& chain) {
+  boost::json::array holders;
+  for (const NodeId holder : chain.holders) holders.emplace_back(format_node_id(holder));
+  return {{"ordering_id", format_hex(chain.tip.ordering_id)},
+          {"first_height", chain.first_height},
+          {"height", chain.tip.height},
+          {"transaction_count", chain.transaction_count},
+          {"holders", std::move(holders)}};
+}
+
+void append_generation(CommandOutput& output, const GenerationStart& start, const RecoveryReview& review) {
+  const StoredChain& kept = *review.kept_chain;
+  output.text += fmt::format(
+      "It starts generation {}: blocks above height {} may have been lost, and {} account ids are skipped. That must "
+      "cover every account that a lost block has opened.\n",
+      start.generation.number, start.generation.lock_height, start.placeholder_count);
+  if (!kept.holders.empty()) {
+    output.text += fmt::format("It keeps {} transactions in the stored blocks {} to {}, which have no certificate.\n",
+                               kept.transaction_count, kept.first_height, kept.tip.height);
+  }
+  boost::json::array dropped_chains;
+  std::ranges::transform(review.dropped_chains, std::back_inserter(dropped_chains), describe_chain);
+  output.json["generation"] = {{"number", start.generation.number},
+                               {"lock_height", start.generation.lock_height},
+                               {"placeholder_count", start.placeholder_count},
+                               {"kept_chain", describe_chain(kept)},
+                               {"dropped_chains", std::move(dropped_chains)}};
+}
+
 CommandOutput describe_draft(const RecoveryDraft& draft) {
   const ChainContext& chain = *draft.chain;
   const HaltRecovery& recovery = draft.get_recovery();
@@ -131,7 +168,8 @@ CommandOutput describe_draft(const RecoveryDraft& draft) {
   CommandOutput output{.json = {{"chain_id", format_hex(chain.chain_id)},
                                 {"epoch", chain.membership.epoch},
                                 {"digest", format_hex(draft.compute_digest())},
-                                {"lock_height", recovery.locked_block.key.height},
+                                {"lock_height", draft.get_kept_height()},
+                                {"locked_ordering_id", format_hex(recovery.locked_block.key.ordering_id)},
                                 {"view_floor", recovery.view_floor},
                                 {"report_count", draft.reports.size()},
                                 {"process_count", recovery.process_ids.size()},
@@ -141,7 +179,8 @@ CommandOutput describe_draft(const RecoveryDraft& draft) {
                                 {"witness_stake", std::to_string(review.witness_stake)}}};
   output.text = format_members(output.json) +
                 fmt::format("This recovery lets {} abstaining validators vote, on the chain up to height {}.\n",
-                            recovery.process_ids.size(), recovery.locked_block.key.height);
+                            recovery.process_ids.size(), draft.get_kept_height());
+  if (draft.generation) append_generation(output, draft.generation->start, review);
   output.json["missing_nodes"] = boost::json::value_from(review.missing_nodes);
   output.json["lock_reporters"] = boost::json::value_from(review.lock_reporters);
   append_warnings(output, review.warnings);
@@ -239,6 +278,15 @@ struct CommandBuilder {
     command.add_option("--view-floor", options->view_floor, "Above all views used so far (default: from the clock)")
         ->transform(make_decimal_range(1, view_floor_max))
         ->type_name("N");
+    command
+        .add_option("--placeholder-count", options->placeholder_count,
+                    "Account ids to skip if blocks may be lost (default: from the ledger's size and age)")
+        ->transform(make_decimal_range(0, placeholder_count_max))
+        ->type_name("N");
+    command
+        .add_option("--keep-block", options->kept_ordering_id,
+                    "Ordering id of the last stored block to keep (default: the newest)")
+        ->type_name("HEX");
     add_list_option(command, "--status-urls", options->status_urls, "URL",
                     "URLs of nodes whose final blocks the recovery must keep (default: the cluster's)")
         ->delimiter(',');

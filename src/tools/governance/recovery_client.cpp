@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "chain/release_quorum.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -42,13 +44,15 @@ void RecoveryClient::start_draft(DraftRequest request, std::function<void(Result
   start_survey();
 }
 
-void RecoveryClient::start_application(SignedRecovery signed_recovery, Duration timeout,
+void RecoveryClient::start_application(const RecoveryDraft& draft, Duration timeout,
                                        std::function<void(Status)> on_done) {
-  deadline_ = runtime_.scheduler.get_time() + timeout;
-  application_ = Application{.epoch = signed_recovery.recovery.lock.vote.epoch,
-                             .view_floor = signed_recovery.recovery.view_floor,
-                             .on_done = std::move(on_done)};
-  broadcast_request(std::move(signed_recovery));
+  const TimePoint now = runtime_.scheduler.get_time();
+  deadline_ = now + timeout;
+  application_ =
+      Application{.signed_recovery = draft.signed_recovery, .on_done = std::move(on_done), .start_time = now};
+  if (!draft.generation) return broadcast_request(draft.signed_recovery);
+  application_->generation_numbers.emplace();
+  broadcast_request(*draft.generation);
 }
 
 void RecoveryClient::on_connected(NodeId peer) {
@@ -71,6 +75,10 @@ Status RecoveryClient::on_message(NodeId peer, Channel channel, ByteSpan message
   if (halt_message == nullptr || peer == bootstrap_peer) return follower_.handle_message(peer, message);
   if (const auto* announcement = std::get_if<RecoveryAnnouncement>(halt_message); announcement && application_) {
     application_->answers[peer] = announcement->view_floor;
+  }
+  if (const auto* announcement = std::get_if<GenerationAnnouncement>(halt_message);
+      announcement && application_ && application_->generation_numbers) {
+    (*application_->generation_numbers)[peer] = announcement->number;
   }
   if (const auto* earlier = std::get_if<SignedSurvey>(halt_message);
       earlier && drafting_ && earlier->survey.signer == drafting_->survey.signer &&
@@ -152,14 +160,54 @@ Result<RecoveryDraft> RecoveryClient::build_draft() const {
     }
   }
   auto draft = draft_recovery(epochs_, drafting_->subject, std::move(reports), request.certificates,
-                              request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
+                              request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())),
+                              request.generation_choices);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   for (const StoredTip& tip : request.stored_tips) PROOFLEDGER_RETURN_IF_ERROR(draft->check_stored_tip(tip));
   return draft;
 }
 
+std::optional<Status> RecoveryClient::advance_declaration() {
+  auto& [signed_recovery, on_done, generation_numbers, start_time, answers] = *application_;
+  const TimePoint now = runtime_.scheduler.get_time();
+  const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+  const Membership& membership = chain->membership;
+  const uint64_t number = signed_recovery.recovery.view_floor;
+  if (membership.epoch > signed_recovery.recovery.lock.vote.epoch) return find_application_result();
+  std::vector<uint32_t> holder_indexes;
+  uint64_t highest_number = 0;
+  for (const auto& [holder, announced_number] : *generation_numbers) {
+    if (announced_number == number && chain->is_member(holder)) holder_indexes.push_back(holder.index);
+    highest_number = std::max(highest_number, announced_number);
+  }
+  const bool has_waited = now >= start_time + answer_timeout;
+  if (holder_indexes.size() == count_members(membership.producers) ||
+      (has_waited && has_release_quorum(membership, holder_indexes))) {
+    generation_numbers.reset();
+    broadcast_request(signed_recovery);
+    return std::nullopt;
+  }
+  if (has_waited && highest_number > number) {
+    return make_error("recovery_outdated", "the recovery has generation {}, but a holder has generation {}", number,
+                      highest_number);
+  }
+  if (now >= deadline_) {
+    return make_error("cluster_unreachable", "{} holders have synced generation {}, expected {} in two failure domains",
+                      holder_indexes.size(), number, compute_release_count(membership));
+  }
+  // A holder answers at once, so only a repetition shows that its write has finished.
+  for (const NodeId holder : holders_) {
+    if (std::ranges::count(holder_indexes, holder.index) == 0) {
+      runtime_.transport.send(holder, Channel::membership, request_);
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Status> RecoveryClient::find_application_result() const {
-  const auto& [epoch, view_floor, on_done, answers] = *application_;
+  const std::map<NodeId, View>& answers = application_->answers;
+  const Epoch epoch = application_->signed_recovery.recovery.lock.vote.epoch;
+  const View view_floor = application_->signed_recovery.recovery.view_floor;
   const TimePoint now = runtime_.scheduler.get_time();
   const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
   const bool is_confirmed = std::ranges::count(std::views::values(answers), view_floor) != 0;
@@ -189,7 +237,8 @@ void RecoveryClient::run_tick() {
     request_ = nullptr;
     std::exchange(drafting_, std::nullopt)->on_done(std::move(*draft));
   }
-  if (const auto status = application_ ? find_application_result() : std::nullopt) {
+  if (!application_) return;
+  if (const auto status = application_->generation_numbers ? advance_declaration() : find_application_result()) {
     request_ = nullptr;
     std::exchange(application_, std::nullopt)->on_done(*status);
   }

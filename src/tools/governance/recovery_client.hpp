@@ -20,6 +20,7 @@ struct DraftRequest {
   std::vector<uint32_t> excluded_validator_indexes;
   /// Of nodes that need not answer the survey. The draft must cover each.
   std::vector<StoredTip> stored_tips;
+  GenerationChoices generation_choices;
 };
 
 /// Drafts and applies recoveries through all holders, none of which need be ready. One operation at a time.
@@ -30,8 +31,9 @@ class RecoveryClient final : public TransportHandler {
 
   /// Runs at least two surveys. Each names the processes that abstained in the previous one.
   void start_draft(DraftRequest request, std::function<void(Result<RecoveryDraft>)> on_done);
-  /// Succeeds once a holder has confirmed the recovery, and the others have answered or had time to.
-  void start_application(SignedRecovery signed_recovery, Duration timeout, std::function<void(Status)> on_done);
+  /// Succeeds once a holder has confirmed the recovery, and the others have answered or had time to. It withholds the
+  /// recovery until a release quorum has synced the draft's generation, because validators then vote for any leader.
+  void start_application(const RecoveryDraft& draft, Duration timeout, std::function<void(Status)> on_done);
 
   void on_connected(NodeId peer) override;
   void on_disconnected(NodeId peer) override;
@@ -49,9 +51,11 @@ class RecoveryClient final : public TransportHandler {
   };
 
   struct Application {
-    Epoch epoch = 0;
-    View view_floor = 0;
+    SignedRecovery signed_recovery;
     std::function<void(Status)> on_done;
+    /// Set while the holders get the generation: the highest number that each has announced, and since when.
+    std::optional<std::map<NodeId, uint64_t>> generation_numbers;
+    TimePoint start_time;
     /// The view floor that each holder has announced.
     std::map<NodeId, View> answers;
   };
@@ -62,6 +66,8 @@ class RecoveryClient final : public TransportHandler {
   /// Returns nothing while the surveys go on.
   std::optional<Result<RecoveryDraft>> advance_draft();
   Result<RecoveryDraft> build_draft() const;
+  /// Sends the recovery once enough holders have synced its generation. Returns nothing, or an error.
+  std::optional<Status> advance_declaration();
   std::optional<Status> find_application_result() const;
   void run_tick();
 
@@ -69,7 +75,7 @@ class RecoveryClient final : public TransportHandler {
   EpochHistory& epochs_;
   EpochFollower follower_;
   std::set<NodeId> holders_;
-  /// The latest survey or recovery; null between operations.
+  /// The latest survey, generation or recovery; null between operations.
   SharedBytes request_;
   TimePoint request_time_;
   TimePoint deadline_;

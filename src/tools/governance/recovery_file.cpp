@@ -7,9 +7,7 @@
 namespace proofledger {
 namespace {
 
-constexpr uint32_t format_version = 2;
-/// Honest producers use at most 10 views a second. At 250 a second, view_floor_max lasts until the year 2096.
-constexpr uint64_t milliseconds_per_view = 4;
+constexpr uint32_t format_version = 3;
 
 /// The byte strings are binary encodings.
 struct RecoveryFile {
@@ -19,8 +17,9 @@ struct RecoveryFile {
   Hash survey_salt;
   Bytes reports;
   Bytes handovers;
+  Bytes generation;
 };
-BOOST_DESCRIBE_STRUCT(RecoveryFile, (), (chain_id, signatures, recovery, survey_salt, reports, handovers))
+BOOST_DESCRIBE_STRUCT(RecoveryFile, (), (chain_id, signatures, recovery, survey_salt, reports, handovers, generation))
 
 Status verify_reports(const RecoveryDraft& draft) {
   const HaltRecovery& recovery = draft.get_recovery();
@@ -49,18 +48,46 @@ Status verify_reports(const RecoveryDraft& draft) {
   return {};
 }
 
+Status verify_generation(const RecoveryDraft& draft) {
+  const std::optional<GenerationStart> start = draft.generation ? std::optional(draft.generation->start) : std::nullopt;
+  const auto expected = derive_generation_start(
+      draft.get_reported(),
+      start ? GenerationChoices{std::min(start->placeholder_count, placeholder_count_max), start->kept_tip.ordering_id}
+            : GenerationChoices());
+  PROOFLEDGER_RETURN_IF_ERROR(expected);
+  if (start != *expected) {
+    return make_error("recovery_invalid", "generation is {}, and the reports give {}", start ? "set" : "missing",
+                      *expected ? "another" : "none");
+  }
+  if (!start) return {};
+  return verify_partial_signatures(draft.chain->membership, hash_governance_claim(draft.chain->chain_id, *start),
+                                   draft.generation->signatures);
+}
+
 Result<RecoveryDraft> verify_draft(RecoveryDraft draft) {
   PROOFLEDGER_RETURN_IF_ERROR(verify_reports(draft));
   PROOFLEDGER_RETURN_IF_ERROR(validate_halt_recovery(*draft.chain, draft.get_recovery()));
-  PROOFLEDGER_RETURN_IF_ERROR(
-      verify_partial_signatures(draft.chain->membership, draft.compute_digest(), draft.signed_recovery.signatures));
+  PROOFLEDGER_RETURN_IF_ERROR(verify_partial_signatures(draft.chain->membership,
+                                                        hash_halt_recovery(draft.chain->chain_id, draft.get_recovery()),
+                                                        draft.signed_recovery.signatures));
+  PROOFLEDGER_RETURN_IF_ERROR(verify_generation(draft));
   return draft;
 }
 
 }  // namespace
 
+Hash RecoveryDraft::compute_digest() const {
+  const Hash digest = hash_halt_recovery(chain->chain_id, get_recovery());
+  return generation ? hash_values(HashDomain("proofledger recovery draft"), digest, generation->start) : digest;
+}
+
 Status RecoveryDraft::add_signature(const SigningKey& key) {
-  return add_governance_signature(chain->membership, compute_digest(), key, signed_recovery.signatures);
+  if (generation) {
+    PROOFLEDGER_RETURN_IF_ERROR(add_governance_signature(
+        chain->membership, hash_governance_claim(chain->chain_id, generation->start), key, generation->signatures));
+  }
+  return add_governance_signature(chain->membership, hash_halt_recovery(chain->chain_id, get_recovery()), key,
+                                  signed_recovery.signatures);
 }
 
 Status RecoveryDraft::merge_signatures(const RecoveryDraft& other) {
@@ -70,6 +97,10 @@ Status RecoveryDraft::merge_signatures(const RecoveryDraft& other) {
   }
   for (const GovernanceSignature& signature : other.signed_recovery.signatures) {
     insert_signature(signed_recovery.signatures, signature);
+  }
+  if (!generation) return {};
+  for (const GovernanceSignature& signature : other.generation->signatures) {
+    insert_signature(generation->signatures, signature);
   }
   return {};
 }
@@ -105,7 +136,7 @@ View derive_view_floor(uint64_t wall_time_ms) {
 
 Result<RecoveryDraft> draft_recovery(const EpochSource& epochs, SurveySubject subject,
                                      std::vector<SignedReport> reports, std::span<const QuorumCertificate> certificates,
-                                     View view_floor) {
+                                     View view_floor, const GenerationChoices& choices) {
   const std::shared_ptr<const ChainContext> chain = epochs.get_chain();
   QuorumCertificate lock = find_highest_certificate(*chain, make_genesis_certificate(*chain), reports);
   for (const QuorumCertificate& certificate : certificates) {
@@ -119,6 +150,9 @@ Result<RecoveryDraft> draft_recovery(const EpochSource& epochs, SurveySubject su
       .handovers = encode_handovers(epochs, chain->membership.epoch),
       .chain = chain};
   PROOFLEDGER_RETURN_IF_ERROR(draft.check_certificates(certificates));
+  const auto start = derive_generation_start(draft.get_reported(), choices);
+  PROOFLEDGER_RETURN_IF_ERROR(start);
+  if (*start) draft.generation = StartGeneration{.start = **start};
   return verify_draft(std::move(draft));
 }
 
@@ -128,7 +162,8 @@ std::string format_recovery_file(const RecoveryDraft& draft) {
                           .recovery = encode(draft.get_recovery()),
                           .survey_salt = draft.survey_salt,
                           .reports = encode(draft.reports),
-                          .handovers = draft.handovers};
+                          .handovers = draft.handovers,
+                          .generation = encode(draft.generation)};
   return format_versioned_json(format_version, write_json(file));
 }
 
@@ -143,7 +178,10 @@ Result<RecoveryDraft> parse_recovery_file(std::string_view text, const std::shar
   PROOFLEDGER_RETURN_IF_ERROR(recovery);
   const auto reports = decode<std::vector<SignedReport>>(file->reports);
   PROOFLEDGER_RETURN_IF_ERROR(reports);
-  return verify_draft({{*recovery, file->signatures}, file->survey_salt, *reports, file->handovers, *chain});
+  const auto generation = decode<std::optional<StartGeneration>>(file->generation);
+  PROOFLEDGER_RETURN_IF_ERROR(generation);
+  return verify_draft(
+      {{*recovery, file->signatures}, file->survey_salt, *reports, file->handovers, *chain, *generation});
 }
 
 Result<RecoveryDraft> load_recovery_files(const std::vector<std::filesystem::path>& paths,

@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "chain/epoch_source.hpp"
-#include "chain/halt_recovery.hpp"
+#include "governance/recovery_generation.hpp"
 
 namespace proofledger {
 
@@ -35,10 +35,17 @@ struct RecoveryDraft {
   /// The encoded hand-overs that lead to `chain`.
   Bytes handovers;
   std::shared_ptr<const ChainContext> chain;
+  /// Set if the recovery may lose final blocks. Each signer signs both.
+  std::optional<StartGeneration> generation;
 
   const HaltRecovery& get_recovery() const { return signed_recovery.recovery; }
-  /// Returns the message that governance keys sign.
-  Hash compute_digest() const { return hash_halt_recovery(chain->chain_id, get_recovery()); }
+  ReportedRecovery get_reported() const { return {*chain, get_recovery(), reports}; }
+  /// Returns the height of the highest block that the chain keeps.
+  Height get_kept_height() const {
+    return generation ? generation->start.kept_tip.height : get_recovery().locked_block.key.height;
+  }
+  /// Returns a hash of all that governance keys sign.
+  Hash compute_digest() const;
   Status add_signature(const SigningKey& key);
   /// Takes the signatures of another copy of the recovery.
   Status merge_signatures(const RecoveryDraft& other);
@@ -56,7 +63,7 @@ View derive_view_floor(uint64_t wall_time_ms);
 /// node. `certificates` are verified, and of any epoch.
 Result<RecoveryDraft> draft_recovery(const EpochSource& epochs, SurveySubject subject,
                                      std::vector<SignedReport> reports, std::span<const QuorumCertificate> certificates,
-                                     View view_floor);
+                                     View view_floor, const GenerationChoices& choices = {});
 
 std::string format_recovery_file(const RecoveryDraft& draft);
 /// Verifies the file against `genesis` alone.

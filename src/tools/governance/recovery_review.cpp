@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
+#include "base/hex.hpp"
 #include "chain/release_quorum.hpp"
 #include "governance/recovery_lock.hpp"
 
@@ -13,14 +16,10 @@ constexpr uint64_t draft_age_max_ms = 7ULL * 24 * 3'600'000;
 constexpr size_t listed_name_count_max = 10;
 
 void count_stake(const RecoveryDraft& draft, RecoveryReview& review) {
-  View last_vote_view = 0;
-  for (const auto& [report, signature] : draft.reports) {
-    if (report.node.role == NodeRole::validator) last_vote_view = std::max(last_vote_view, report.state.last_vote_view);
-  }
+  review.witness_stake = sum_witness_stake(draft.get_reported());
   for (const auto& [report, signature] : draft.reports) {
     if (report.node.role != NodeRole::validator) continue;
     const uint64_t stake = draft.chain->membership.validators[report.node.index].stake;
-    if (report.state.has_record && report.state.view > last_vote_view) review.witness_stake += stake;
     if (!report.state.is_abstaining) {
       review.voting_stake += stake;
     } else if (std::ranges::binary_search(draft.get_recovery().process_ids, report.process_id)) {
@@ -60,27 +59,57 @@ Height find_durable_height(const RecoveryDraft& draft) {
   return durable_height;
 }
 
-std::string describe_unlocked_blocks(const RecoveryDraft& draft) {
-  const Height lock_height = draft.get_recovery().locked_block.key.height;
-  const Height durable_height = find_durable_height(draft);
-  return fmt::format("Blocks above height {} can be replaced even if a holder has their data{}.", lock_height,
-                     durable_height > lock_height ? fmt::format(", as one has up to height {}", durable_height) : "");
+std::string format_names(std::span<const std::string> names) {
+  return fmt::format("{}", fmt::join(names.first(std::min(names.size(), listed_name_count_max)), ", "));
+}
+
+std::string format_chain(const StoredChain& chain) {
+  std::vector<std::string> names;
+  std::ranges::transform(chain.holders, std::back_inserter(names), format_node_id);
+  return fmt::format("{} at height {} ({} transactions from height {}; on {})", format_hex(chain.tip.ordering_id),
+                     chain.tip.height, chain.transaction_count, chain.first_height,
+                     names.empty() ? "the lock" : format_names(names));
+}
+
+void add_stored_block_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
+  std::vector<std::string> names;
+  for (const auto& [report, signature] : draft.reports) {
+    if (report.node.role != NodeRole::producer || report.state.holder.stored_blocks.is_complete) continue;
+    names.push_back(format_node_id(report.node));
+  }
+  if (!names.empty()) {
+    review.warnings.push_back(
+        {"blocks_unlisted", fmt::format("{} had not read their blocks yet, or have over {} above their final height. "
+                                        "The recovery keeps only listed blocks; draft with more --survey-seconds.",
+                                        format_names(names), stored_block_count_max)});
+  }
+  const BlockKey& kept_tip = draft.generation->start.kept_tip;
+  review.kept_chain = describe_kept_chain(draft.get_reported(), kept_tip);
+  review.dropped_chains = list_dropped_chains(draft.get_reported(), kept_tip);
+  if (review.dropped_chains.empty()) return;
+  std::vector<std::string> dropped;
+  std::ranges::transform(review.dropped_chains, std::back_inserter(dropped), format_chain);
+  review.warnings.push_back(
+      {"blocks_conflict",
+       fmt::format("No certificate shows which stored blocks were final. The recovery keeps the chain to {}, and drops "
+                   "the chain to {}. To choose, draft with --receipt, or with --keep-block and an ordering id.",
+                   format_chain(*review.kept_chain),
+                   fmt::join(std::views::take(dropped, listed_name_count_max), " and to "))});
 }
 
 void add_safety_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
-  const ChainContext& chain = *draft.chain;
-  if (!chain.is_quorum(chain.total_stake - review.witness_stake)) return;
   review.warnings.push_back(
       {"witnesses_missing",
        fmt::format("Validators that have a voting record and have left their last view hold stake {} of {}, under a "
-                   "third. So a block may be final although no report shows it, and the recovery could revert it. {} "
-                   "Pass the newest receipts that any client has with --receipt.",
-                   review.witness_stake, chain.total_stake, describe_unlocked_blocks(draft))});
+                   "third. So a block may be final although no report shows it, and the recovery could revert it. It "
+                   "keeps the blocks up to height {}, and declares a possible loss of later ones. Pass the newest "
+                   "receipts that any client has with --receipt.",
+                   review.witness_stake, draft.chain->total_stake, draft.get_kept_height())});
   const std::span<const std::string> names = review.missing_nodes;
   if (names.empty()) return;
   review.warnings.push_back(
       {"nodes_missing", fmt::format("{} nodes that may know such a block did not report, among them {}.", names.size(),
-                                    fmt::join(names.first(std::min(names.size(), listed_name_count_max)), ", "))});
+                                    format_names(names))});
 }
 
 void add_holder_warning(const RecoveryDraft& draft, RecoveryReview& review) {
@@ -113,7 +142,7 @@ void add_view_warning(const RecoveryDraft& draft, uint64_t wall_time_ms, Recover
 
 void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
   const ChainContext& chain = *draft.chain;
-  if (chain.is_quorum(review.voting_stake)) {
+  if (chain.is_quorum(review.voting_stake) && !is_generation_pending(draft.get_reported())) {
     review.warnings.push_back({"not_halted", fmt::format("Validators with stake {} of {} can vote without a recovery.",
                                                          review.voting_stake, chain.total_stake)});
   }
@@ -141,7 +170,8 @@ RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms
   add_holder_warning(draft, review);
   add_progress_warnings(draft, review);
   add_view_warning(draft, wall_time_ms, review);
-  if (!draft.get_recovery().process_ids.empty()) add_safety_warnings(draft, review);
+  if (are_witnesses_missing(draft.get_reported())) add_safety_warnings(draft, review);
+  if (draft.generation) add_stored_block_warnings(draft, review);
   return review;
 }
 

@@ -18,6 +18,9 @@ struct RecoveryReview {
   std::vector<std::string> missing_nodes;
   /// The validators whose reports determine the locked block; none if a certificate commits it.
   std::vector<std::string> lock_reporters;
+  /// With a generation: the stored blocks above the locked one that the chain keeps, and those that it does not.
+  std::optional<StoredChain> kept_chain;
+  std::vector<StoredChain> dropped_chains;
   std::vector<ReviewWarning> warnings;
 };
 

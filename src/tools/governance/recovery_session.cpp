@@ -43,6 +43,10 @@ Result<RecoveryDraft> RecoverySession::collect_draft(const DraftRequest& request
 Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration timeout) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   PROOFLEDGER_RETURN_IF_ERROR(verify_signed_recovery(*draft.chain, draft.signed_recovery));
+  if (draft.generation) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        verify_generation_start(draft.chain->chain_id, draft.chain->membership, *draft.generation));
+  }
   // The file of an earlier halt has a lock below the final height. Holders that are not ready now need a new final
   // block to become so.
   Result<Height> reported_height;
@@ -51,10 +55,9 @@ Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration
   } while (!reported_height && reported_height.error().code == "cluster_unreachable" &&
            std::chrono::steady_clock::now() < deadline);
   PROOFLEDGER_RETURN_IF_ERROR(reported_height);
-  const Height initial_height = std::max(draft.get_recovery().locked_block.key.height, *reported_height);
-  PROOFLEDGER_RETURN_IF_ERROR(run_operation<void>(*this, [&](RecoveryClient& client, auto on_done) {
-    client.start_application(draft.signed_recovery, timeout, on_done);
-  }));
+  const Height initial_height = std::max(draft.get_kept_height(), *reported_height);
+  PROOFLEDGER_RETURN_IF_ERROR(run_operation<void>(
+      *this, [&](RecoveryClient& client, auto on_done) { client.start_application(draft, timeout, on_done); }));
   while (true) {
     auto height = fetch_finalized_height(genesis, endpoints);
     if (height && *height > initial_height) return height;

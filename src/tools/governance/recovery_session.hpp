@@ -13,7 +13,8 @@ struct RecoverySession {
   ClientOptions endpoints;
 
   Result<RecoveryDraft> collect_draft(const DraftRequest& request) const;
-  /// Returns a final height above both the recovery's locked block and the final height before the call.
+  /// Returns a final height above both the recovery's kept blocks and the final height before the call. The holder
+  /// that reports it is ready, so the draft's generation has started.
   Result<Height> apply_draft(const RecoveryDraft& draft, Duration timeout) const;
 };
 

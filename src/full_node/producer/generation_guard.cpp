@@ -1,0 +1,123 @@
+#include "producer/generation_guard.hpp"
+
+#include "ledger/generation_rules.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr FileFormat generation_format{{'P', 'L', 'G', 'E', 'N', 'E', 'R', 'A'}, 1};
+
+}  // namespace
+
+GenerationGuard::GenerationGuard(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      context_(dependencies_.context),
+      tree_(dependencies_.tree),
+      file_(context_, dependencies_.path, generation_format),
+      operation_(file_.read_value()),
+      synced_number_(operation_ ? operation_->start.generation.number : 0) {}
+
+void GenerationGuard::adopt_start(const StartGeneration& operation) {
+  const GenerationStart& start = operation.start;
+  const uint64_t number = start.generation.number;
+  if (number <= std::max(get_finalized_number(), operation_ ? operation_->start.generation.number : 0) ||
+      !verify_generation_start(context_.chain->chain_id, context_.chain->membership, operation)) {
+    return;
+  }
+  context_.runtime.logger.warn(
+      "governance has declared generation {}: blocks above height {} may be lost, and those up to {} are kept", number,
+      start.generation.lock_height, start.kept_tip.height);
+  operation_ = operation;
+  file_.write_value(operation, [this, number] { synced_number_ = number; });
+  context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(operation));
+  context_.request_update();
+}
+
+void GenerationGuard::send_pending_start(uint32_t peer_index) const {
+  if (!is_pending()) return;
+  context_.peers.send(peer_index, Channel::ordering, encode_shared<OrderingMessage>(*operation_));
+}
+
+uint64_t GenerationGuard::get_finalized_number() const {
+  return dependencies_.pipeline.get_executor().get_finalized_registry().get_generation();
+}
+
+uint64_t GenerationGuard::get_durable_number() const {
+  return std::max(synced_number_, get_finalized_number());
+}
+
+bool GenerationGuard::is_pending() const {
+  return operation_ && operation_->start.generation.number > get_finalized_number();
+}
+
+GenerationGuard::KeptState GenerationGuard::get_kept_state() const {
+  if (!is_pending() || tree_.is_on_chain(get_kept_tip())) return KeptState::settled;
+  const auto [state, key] = tree_.find_linkage(get_kept_tip());
+  if (state == Linkage::State::linked) {
+    return key.height < dependencies_.find_locked_height() ? KeptState::settled : KeptState::omitted;
+  }
+  return key.height <= tree_.get_final_height() ? KeptState::settled : KeptState::unlinked;
+}
+
+std::optional<BlockKey> GenerationGuard::find_missing_manifest() const {
+  if (!is_pending()) return std::nullopt;
+  const auto [state, key] = tree_.find_linkage(get_kept_tip());
+  return state == Linkage::State::incomplete ? std::optional(key) : std::nullopt;
+}
+
+Height GenerationGuard::get_kept_height() const {
+  return is_pending() && tree_.is_on_chain(get_kept_tip()) ? get_kept_tip().height : 0;
+}
+
+// A custody certificate from before the loss stays valid, so a lying leader can have validators lock its block.
+Height GenerationGuard::find_parent_height_max() const {
+  return std::max(
+      {get_kept_height(), dependencies_.find_locked_height(), dependencies_.custody.get_available_height()});
+}
+
+std::optional<Height> GenerationGuard::find_start_height() const {
+  const Pipeline& pipeline = dependencies_.pipeline;
+  const uint64_t number = operation_->start.generation.number;
+  if (pipeline.get_executor().get_executed_registry().get_generation() < number) return std::nullopt;
+  for (Height height = pipeline.get_finalized_height() + 1; height <= pipeline.get_executed_height(); ++height) {
+    const TailBlock& block = pipeline.get_block(height);
+    const GenerationStart* start = block.executed->generation_start;
+    if (start == nullptr || start->generation.number < number) continue;
+    return tree_.is_on_chain(block.get_key()) ? std::optional(height) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
+Height GenerationGuard::find_accepted_height() const {
+  if (!is_pending()) return UINT64_MAX;
+  if (get_kept_state() != KeptState::settled) return dependencies_.find_locked_height();
+  const Height parent_height_max = find_parent_height_max();
+  const std::optional<Height> start_height = find_start_height();
+  return start_height && *start_height <= parent_height_max + 1 ? UINT64_MAX : parent_height_max;
+}
+
+void GenerationGuard::select_tip() {
+  if (get_kept_state() == KeptState::omitted) tree_.select_tip(get_kept_tip());
+  const Height height = find_accepted_height();
+  if (height >= tree_.get_tip().height) return;
+  // The start itself is accepted only once it has executed.
+  const BlockTree::Entry* entry = tree_.find_entry(tree_.get_key(height + 1));
+  const StartGeneration* operation =
+      entry != nullptr && entry->data
+          ? find_generation_operation(entry->manifest.descriptor, entry->data->block->transactions)
+          : nullptr;
+  if (operation == nullptr || *operation != *operation_) tree_.select_tip(tree_.get_key(height));
+}
+
+BatchPtr GenerationGuard::seal_start_batch() const {
+  if (allows_transactions() || get_kept_state() != KeptState::settled ||
+      tree_.get_tip().height > find_parent_height_max()) {
+    return nullptr;
+  }
+  const Hash& chain_id = context_.chain->chain_id;
+  return seal_batch(chain_id, context_.key,
+                    {.producer_index = context_.self_index, .incarnation = context_.runtime.random.draw_uint64()},
+                    {make_generation_transaction(*operation_, chain_id, context_.key)});
+}
+
+}  // namespace proofledger

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "availability/custody_tracker.hpp"
+#include "availability/holder_file.hpp"
+#include "execution/pipeline.hpp"
+
+namespace proofledger {
+
+/// Keeps new transactions out of the chain between a recovery that may have lost blocks and the start of its
+/// generation.
+///
+/// A holder stores the highest start that governance has signed, and sends it to the others. It is *pending* until the
+/// finalized state has that generation. Meanwhile the holder attests only the start's kept blocks, blocks that have had
+/// custody, and a chain on which the start directly follows those. spec/generation.pml models these rules.
+class GenerationGuard {
+ public:
+  struct Dependencies {
+    const HolderContext& context;
+    BlockTree& tree;
+    const Pipeline& pipeline;
+    const CustodyTracker& custody;
+    std::filesystem::path path;
+    /// Returns the height up to which consensus no longer lets a leader replace the chain.
+    std::function<Height()> find_locked_height;
+  };
+
+  /// Reads `path`, with blocking I/O.
+  explicit GenerationGuard(Dependencies dependencies);
+
+  /// Ignores `operation` unless its number is the highest so far, and the current governance keys have signed it.
+  void adopt_start(const StartGeneration& operation);
+  void send_pending_start(uint32_t peer_index) const;
+  /// Returns the highest generation number that is synced to `path` or finalized.
+  uint64_t get_durable_number() const;
+  bool is_pending() const;
+  std::optional<StartGeneration> find_pending_start() const { return is_pending() ? operation_ : std::nullopt; }
+
+  /// Returns true unless the pending start's kept tip is known to extend the final blocks, or to conflict with them.
+  bool is_kept_tip_unlinked() const { return get_kept_state() == KeptState::unlinked; }
+  /// Returns the highest kept block whose manifest is unknown.
+  std::optional<BlockKey> find_missing_manifest() const;
+  /// Returns the height of the pending start's kept tip if that is on the chain, and otherwise 0.
+  Height get_kept_height() const;
+  /// Returns the height up to which this holder may attest the chain.
+  Height find_accepted_height() const;
+
+  /// As leader, puts the kept blocks on the chain, and drops what other holders would not attest.
+  void select_tip();
+  /// Returns true if a leader may append transactions to the executed tip.
+  bool allows_transactions() const { return !is_pending() || find_start_height().has_value(); }
+  /// Returns the only batch of the tip's child if that must start the generation, and otherwise null.
+  BatchPtr seal_start_batch() const;
+
+ private:
+  enum class KeptState : uint8_t {
+    /// No start is pending, or its kept tip is final, on the chain, or in conflict with a locked block.
+    settled,
+    /// The chain could have the kept tip, and does not.
+    omitted,
+    unlinked,
+  };
+
+  const BlockKey& get_kept_tip() const { return operation_->start.kept_tip; }
+  KeptState get_kept_state() const;
+  /// Returns the height of the last block that may precede the start.
+  Height find_parent_height_max() const;
+  /// Returns the height of the chain's first executed block that starts the pending generation or a later one.
+  std::optional<Height> find_start_height() const;
+  uint64_t get_finalized_number() const;
+
+  const Dependencies dependencies_;
+  const HolderContext& context_;
+  BlockTree& tree_;
+  HolderFile<StartGeneration> file_;
+  std::optional<StartGeneration> operation_;
+  uint64_t synced_number_ = 0;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,78 @@
+#include "ledger/generation_rules.hpp"
+
+#include <map>
+
+#include "ledger/state_hash.hpp"
+
+namespace proofledger {
+
+Transaction make_generation_transaction(const StartGeneration& operation, const Hash& chain_id, const SigningKey& key) {
+  // No account ever has this id.
+  Transaction transaction{.sender = UINT32_MAX, .operation = operation, .format = TransactionFormat::version_2};
+  sign_transaction(transaction, chain_id, key);
+  return transaction;
+}
+
+const StartGeneration* find_generation_operation(const BlockDescriptor& descriptor,
+                                                 std::span<const Transaction> transactions) {
+  if (descriptor.transaction_count != 1 || transactions.empty()) return nullptr;
+  return find_kind<StartGeneration>(transactions.front().operation);
+}
+
+const GenerationStart* evaluate_generation_start(const BlockDescriptor& descriptor,
+                                                 std::span<const Transaction> transactions,
+                                                 const TransitionContext& context, const Registry& registry) {
+  const StartGeneration* operation = find_generation_operation(descriptor, transactions);
+  if (operation == nullptr) return nullptr;
+  const GenerationStart& start = operation->start;
+  const bool is_valid =
+      start.generation.number > registry.get_generation() && registry.generations.size() < generation_count_max &&
+      context.account_count != 0 && start.placeholder_count <= UINT32_MAX - context.account_count &&
+      context.membership != nullptr && verify_generation_start(context.chain_id, *context.membership, *operation);
+  return is_valid ? &start : nullptr;
+}
+
+void apply_generation_start(Registry& registry, const GenerationStart& start) {
+  ++registry.sequence;
+  registry.generations.push_back(start.generation);
+}
+
+void revert_generation_start(Registry& registry) {
+  registry.generations.pop_back();
+  --registry.sequence;
+}
+
+AccountRecord make_placeholder_record() {
+  // It has no secret to hide, and with a salt no proof waits for salt_accounts.
+  AccountRecord record{.salt = 1};
+  record.set_mode(AccountMode::placeholder);
+  return record;
+}
+
+Hash compute_root_with_placeholders(const MerkleMultiproof& proof, uint32_t placeholder_count) {
+  // By level: the root of a full subtree of placeholders.
+  const AccountRecord record = make_placeholder_record();
+  std::vector<Hash> uniform_roots = hash_account_records({&record, 1}, NonceTable());
+  while (uniform_roots.size() <= 32)
+    uniform_roots.push_back(MerkleTree({uniform_roots.back(), uniform_roots.back()}).get_root());
+
+  // With the old and the new last leaf known, each sibling is an old one or a full subtree of placeholders.
+  std::map<std::pair<uint32_t, uint32_t>, Hash> old_siblings;
+  for (const auto [level, index] : list_sibling_positions(proof.leaf_count, proof.indexes)) {
+    const size_t offset = old_siblings.size();
+    old_siblings.emplace(std::pair(level, index), proof.siblings[offset]);
+  }
+  const uint32_t leaf_count = proof.leaf_count + placeholder_count;
+  std::vector<uint32_t> indexes(proof.indexes.begin(), proof.indexes.end());
+  std::vector<Hash> leaves(proof.leaves.begin(), proof.leaves.end());
+  indexes.push_back(leaf_count - 1);
+  leaves.push_back(uniform_roots.front());
+  std::vector<Hash> siblings;
+  for (const auto [level, index] : list_sibling_positions(leaf_count, indexes)) {
+    const auto old_sibling = old_siblings.find({level, index});
+    siblings.push_back(old_sibling != old_siblings.end() ? old_sibling->second : uniform_roots[level]);
+  }
+  return compute_multiproof_root({leaf_count, indexes, leaves, siblings}).value();
+}
+
+}  // namespace proofledger

@@ -1,0 +1,36 @@
+#pragma once
+
+// The rules of start_generation. It acts on a whole block, of which it must be the only transaction. It needs no
+// account, so it has no outcome: the rules for single transactions skip it, and no client ever decodes it.
+
+#include "crypto/merkle.hpp"
+#include "ledger/transition.hpp"
+
+namespace proofledger {
+
+/// Keeps the registry, which each proof of it carries, under 50 KiB more.
+inline constexpr size_t generation_count_max = 1024;
+
+/// Returns a transaction that provers accept. `key` is any key.
+Transaction make_generation_transaction(const StartGeneration& operation, const Hash& chain_id, const SigningKey& key);
+
+/// Returns the operation of the only transaction of a block, or null. `transactions` are any of that block.
+const StartGeneration* find_generation_operation(const BlockDescriptor& descriptor,
+                                                 std::span<const Transaction> transactions);
+
+/// Returns the start that the block applies to `registry`, or null. It points into `transactions`.
+const GenerationStart* evaluate_generation_start(const BlockDescriptor& descriptor,
+                                                 std::span<const Transaction> transactions,
+                                                 const TransitionContext& context, const Registry& registry);
+
+// The caller also appends or removes start.placeholder_count copies of make_placeholder_record().
+void apply_generation_start(Registry& registry, const GenerationStart& start);
+void revert_generation_start(Registry& registry);
+
+AccountRecord make_placeholder_record();
+
+/// Returns the root of the tree of `proof` after `placeholder_count` placeholders are appended, in logarithmic time.
+/// `proof` is valid and has the last leaf, and `placeholder_count` is not 0.
+Hash compute_root_with_placeholders(const MerkleMultiproof& proof, uint32_t placeholder_count);
+
+}  // namespace proofledger

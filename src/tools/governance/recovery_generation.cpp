@@ -1,0 +1,189 @@
+#include "governance/recovery_generation.hpp"
+
+#include <map>
+#include <ranges>
+
+#include "base/hex.hpp"
+
+namespace proofledger {
+namespace {
+
+// The terms of the default placeholder count. The last one grows with the age of the restored state, so that a second
+// restore of one backup also skips the accounts that were opened after the first. See journal/generations.md.
+constexpr uint64_t placeholder_count_min = uint64_t{1} << 16;
+constexpr uint64_t accounts_per_placeholder = 8;
+constexpr uint64_t milliseconds_per_placeholder = 100;
+constexpr uint64_t age_placeholder_count_max = uint64_t{1} << 20;
+
+struct ReportedBlock {
+  BlockKey parent;
+  uint64_t timestamp_ms = 0;
+  uint32_t transaction_count = 0;
+  std::set<NodeId> holders;
+  bool has_child = false;
+};
+using ReportedBlocks = std::map<BlockKey, ReportedBlock>;
+
+/// Returns the locked block, and its descendants that have an unbroken chain of reported ancestors.
+ReportedBlocks link_stored_blocks(const ReportedRecovery& reported) {
+  ReportedBlocks stored;
+  for (const auto& [report, signature] : reported.reports) {
+    for (const auto& [parent, link, timestamp_ms, transaction_count] : report.state.holder.stored_blocks.blocks) {
+      ReportedBlock& block = stored[compute_child_key(parent, link)];
+      block.parent = parent;
+      block.timestamp_ms = std::max(block.timestamp_ms, timestamp_ms);
+      block.transaction_count = std::max(block.transaction_count, transaction_count);
+      block.holders.insert(report.node);
+    }
+  }
+  ReportedBlocks linked{{reported.recovery.locked_block.key, {}}};
+  for (auto& [key, block] : stored) {
+    const auto parent = linked.find(block.parent);
+    if (parent == linked.end()) continue;
+    parent->second.has_child = true;
+    linked.emplace(key, std::move(block));
+  }
+  return linked;
+}
+
+Result<BlockKey> select_kept_tip(const ReportedRecovery& reported, const std::optional<Hash>& kept_ordering_id) {
+  const ReportedBlocks blocks = link_stored_blocks(reported);
+  if (!kept_ordering_id) {
+    // A fork is abandoned before its replacement is ordered.
+    const auto get_priority = [](const auto& entry) {
+      return std::tuple(!entry.second.has_child, entry.second.timestamp_ms, entry.first);
+    };
+    return std::ranges::max_element(blocks, {}, get_priority)->first;
+  }
+  for (const BlockKey& key : blocks | std::views::keys) {
+    if (key.ordering_id == *kept_ordering_id) return key;
+  }
+  return make_error("recovery_invalid", "the kept block {} is neither the locked block {} nor a reported descendant",
+                    format_hex(*kept_ordering_id), format_hex(blocks.begin()->first.ordering_id));
+}
+
+// A locked block that is not final may itself have been replaced among the lost blocks.
+BlockReference find_highest_final_block(const ReportedRecovery& reported) {
+  BlockReference highest = make_reference(reported.chain.base_header);
+  const auto add_certificate = [&](const QuorumCertificate& certificate) {
+    if (certificate.is_finalizing() && certificate.vote.justify_tip.height > highest.height &&
+        verify_quorum_certificate(reported.chain, certificate)) {
+      highest = certificate.vote.justify_tip;
+    }
+  };
+  add_certificate(reported.recovery.lock);
+  for (const auto& [report, signature] : reported.reports) {
+    if (const auto& certificate = report.state.holder.finality_certificate) add_certificate(*certificate);
+  }
+  return highest;
+}
+
+uint32_t derive_placeholder_count(const ReportedRecovery& reported) {
+  uint64_t account_count = 0;
+  uint64_t final_time_ms = 0;
+  for (const auto& [report, signature] : reported.reports) {
+    account_count = std::max<uint64_t>(account_count, report.state.holder.account_count);
+    final_time_ms = std::max(final_time_ms, report.state.holder.final_timestamp_ms);
+  }
+  const uint64_t time_ms = reported.recovery.view_floor * milliseconds_per_view;
+  const uint64_t age_count = (time_ms - std::min(time_ms, final_time_ms)) / milliseconds_per_placeholder;
+  const uint64_t count = placeholder_count_min + (account_count / accounts_per_placeholder) +
+                         std::min(age_count, age_placeholder_count_max);
+  return static_cast<uint32_t>(std::min<uint64_t>(count, placeholder_count_max));
+}
+
+/// Returns the reported starts that no holder has finalized. If a kept block has replaced the governance keys, their
+/// signatures no longer verify, so the reports of over a third of the holders also suffice.
+std::vector<GenerationStart> list_pending_starts(const ReportedRecovery& reported) {
+  const ChainContext& chain = reported.chain;
+  uint64_t finalized_number = 0;
+  std::vector<StartGeneration> operations;
+  for (const auto& [report, signature] : reported.reports) {
+    const HolderInventory& inventory = report.state.holder;
+    finalized_number = std::max(finalized_number, inventory.finalized_generation);
+    if (inventory.pending_start) operations.push_back(*inventory.pending_start);
+  }
+  const auto holder_count = std::ranges::count(chain.membership.producers, false, &ProducerMember::is_vacant);
+  std::vector<GenerationStart> starts;
+  for (const StartGeneration& operation : operations) {
+    if (operation.start.generation.number > finalized_number &&
+        (3 * std::ranges::count(operations, operation.start, &StartGeneration::start) > holder_count ||
+         verify_generation_start(chain.chain_id, chain.membership, operation))) {
+      starts.push_back(operation.start);
+    }
+  }
+  return starts;
+}
+
+/// Describes `tip` and its ancestors down to the first that is in `shared_keys`, which it excludes.
+StoredChain describe_chain(const ReportedBlocks& blocks, const BlockKey& tip, const std::set<BlockKey>& shared_keys) {
+  StoredChain chain{.tip = tip, .first_height = tip.height + 1, .holders = blocks.at(tip).holders};
+  for (BlockKey key = tip; !shared_keys.contains(key); key = blocks.at(key).parent) {
+    chain.first_height = key.height;
+    chain.transaction_count += blocks.at(key).transaction_count;
+  }
+  return chain;
+}
+
+}  // namespace
+
+uint64_t sum_witness_stake(const ReportedRecovery& reported) {
+  View last_vote_view = 0;
+  for (const auto& [report, signature] : reported.reports) {
+    if (report.node.role == NodeRole::validator) last_vote_view = std::max(last_vote_view, report.state.last_vote_view);
+  }
+  uint64_t stake = 0;
+  for (const auto& [report, signature] : reported.reports) {
+    if (report.node.role == NodeRole::validator && report.state.has_record && report.state.view > last_vote_view) {
+      stake += reported.chain.membership.validators[report.node.index].stake;
+    }
+  }
+  return stake;
+}
+
+bool are_witnesses_missing(const ReportedRecovery& reported) {
+  return !reported.recovery.process_ids.empty() &&
+         reported.chain.is_quorum(reported.chain.total_stake - sum_witness_stake(reported));
+}
+
+bool is_generation_pending(const ReportedRecovery& reported) {
+  return !list_pending_starts(reported).empty();
+}
+
+Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRecovery& reported,
+                                                               const GenerationChoices& choices) {
+  if (!are_witnesses_missing(reported) && !is_generation_pending(reported)) return std::nullopt;
+  const Result<BlockKey> kept_tip = select_kept_tip(reported, choices.kept_ordering_id);
+  PROOFLEDGER_RETURN_IF_ERROR(kept_tip);
+  const BlockReference final_block = find_highest_final_block(reported);
+  GenerationStart start{.generation = {.lock_height = final_block.height, .lock_header_hash = final_block.header_hash},
+                        .placeholder_count = derive_placeholder_count(reported),
+                        .kept_tip = *kept_tip};
+  // This start replaces the pending ones, so it must declare their losses too.
+  for (const GenerationStart& pending : list_pending_starts(reported)) {
+    if (pending.generation.lock_height < start.generation.lock_height) start.generation = pending.generation;
+    start.placeholder_count = std::max(start.placeholder_count, pending.placeholder_count);
+  }
+  start.generation.number = reported.recovery.view_floor;
+  start.placeholder_count = choices.placeholder_count.value_or(start.placeholder_count);
+  return start;
+}
+
+StoredChain describe_kept_chain(const ReportedRecovery& reported, const BlockKey& kept_tip) {
+  return describe_chain(link_stored_blocks(reported), kept_tip, {reported.recovery.locked_block.key});
+}
+
+std::vector<StoredChain> list_dropped_chains(const ReportedRecovery& reported, const BlockKey& kept_tip) {
+  const ReportedBlocks blocks = link_stored_blocks(reported);
+  std::set<BlockKey> kept_keys{reported.recovery.locked_block.key};
+  for (BlockKey key = kept_tip; kept_keys.insert(key).second;) key = blocks.at(key).parent;
+  std::vector<StoredChain> chains;
+  for (const auto& [key, block] : blocks) {
+    if (block.has_child) continue;
+    StoredChain chain = describe_chain(blocks, key, kept_keys);
+    if (chain.transaction_count != 0) chains.push_back(std::move(chain));
+  }
+  return chains;
+}
+
+}  // namespace proofledger

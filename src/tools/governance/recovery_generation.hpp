@@ -1,0 +1,51 @@
+#pragma once
+
+// Derives the generation of a halt recovery from the nodes' reports: whether blocks may be lost, above which height,
+// and which stored blocks without a certificate the chain keeps.
+
+#include <set>
+
+#include "chain/halt_recovery.hpp"
+
+namespace proofledger {
+
+/// A recovery with its verified reports.
+struct ReportedRecovery {
+  const ChainContext& chain;
+  const HaltRecovery& recovery;
+  std::span<const SignedReport> reports;
+};
+
+/// What the drafter may choose. The defaults follow from the reports.
+struct GenerationChoices {
+  std::optional<uint32_t> placeholder_count;
+  /// Of the recovery's locked block, or of a stored block above it.
+  std::optional<Hash> kept_ordering_id;
+};
+
+/// Stored blocks that lead from the recovery's locked block, or from another chain, to `tip`.
+struct StoredChain {
+  BlockKey tip;
+  Height first_height = 0;
+  uint64_t transaction_count = 0;
+  /// The holders that have reported `tip`.
+  std::set<NodeId> holders;
+};
+
+/// See RecoveryReview::witness_stake.
+uint64_t sum_witness_stake(const ReportedRecovery& reported);
+/// Returns true if the recovery names a process, and the reports do not prove that its lock covers every final block.
+bool are_witnesses_missing(const ReportedRecovery& reported);
+/// Returns true if the holders still await the generation of an earlier recovery.
+bool is_generation_pending(const ReportedRecovery& reported);
+
+/// Returns nothing unless one of the last two functions returns true.
+Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRecovery& reported,
+                                                               const GenerationChoices& choices);
+
+/// Returns the blocks above the locked one up to `kept_tip`, which derive_generation_start() has returned.
+StoredChain describe_kept_chain(const ReportedRecovery& reported, const BlockKey& kept_tip);
+/// Returns, for each stored tip, its blocks that are not ancestors of `kept_tip`, if they have a transaction.
+std::vector<StoredChain> list_dropped_chains(const ReportedRecovery& reported, const BlockKey& kept_tip);
+
+}  // namespace proofledger

@@ -1,0 +1,69 @@
+"""A restore that loses the opening of a wallet gives its address to nobody else."""
+
+from harness import run_command, send_http_request, wait_until
+from restore_case import RestoreTestCase, read_finality, report_conflict
+
+
+class GenerationTest(RestoreTestCase):
+    def setUp(self):
+        self.cluster = self.workspace.start_cluster(validators=4, provers=1, wallets=100)
+        self.assert_payment_applies(self.cluster)
+        self.back_up_holder("producer-0")
+
+    def open_wallet(self, owner):
+        key_file = self.get_path(f"{owner}.key")
+        run_command("key", "create", key_file)
+        return self.cluster.run_command("wallet", "open", registrar=0, owner_key_file=key_file)
+
+    def restore_and_recover(self, **options):
+        self.cluster.stop()
+        self.restore_holders()
+        return self.recover_cluster(**options)
+
+    def assert_wallet_is_unpayable(self, wallet):
+        payment = self.cluster.transfer(1, wallet["address"], "500.00", expected_exit_code=1)
+        self.assertEqual(payment["outcome"], "unknown_recipient")
+        url = self.cluster.get_node("producer-0")["url"]
+        self.assertEqual(send_http_request(f"{url}/v1/accounts/{wallet['wallet']}")[0], 404)
+
+    def test_lost_address_pays_nobody_after_a_restore_or_a_second_one(self):
+        balances = self.cluster.export_balances()
+        alice = self.open_wallet("alice")
+        generation = self.restore_and_recover()["generation"]
+        self.assertEqual(self.cluster.export_balances(), balances)
+        bob = self.open_wallet("bob")
+        self.assertEqual(int(bob["wallet"]), int(alice["wallet"]) + generation["placeholder_count"])
+        self.assertGreaterEqual(generation["placeholder_count"], 65536)
+        self.assert_wallet_is_unpayable(alice)
+
+        second_generation = self.restore_and_recover()["generation"]
+        self.assertGreater(second_generation["number"], generation["number"])
+        carol = self.open_wallet("carol")
+        for wallet in (alice, bob):
+            self.assert_wallet_is_unpayable(wallet)
+        self.assertEqual(self.cluster.transfer(1, carol["address"], "5.00")["outcome"], "applied")
+        self.assert_audit_passes(self.cluster)
+
+    def test_receipt_of_a_declared_loss_raises_no_alert(self):
+        self.assert_payment_applies(self.cluster, receipt=self.get_path("lost.json"))
+        self.restore_and_recover()
+        report_conflict(self.cluster, "producer-0", read_finality(self.get_path("lost.json")))
+
+        def pay_and_count_conflicts():
+            self.assert_payment_applies(self.cluster)
+            return self.cluster.fetch_node_status("producer-0")["declared_conflicts_total"]
+
+        wait_until("producer-0 has compared the receipt", pay_and_count_conflicts)
+        self.assertEqual(self.cluster.fetch_node_status("producer-0")["conflict_height"], 0)
+
+    def test_generation_survives_restarts_and_reaches_an_erased_holder(self):
+        number = self.restore_and_recover(placeholder_count=1000)["generation"]["number"]
+        self.assertEqual(int(self.open_wallet("alice")["wallet"]), 1100)
+        self.cluster.stop()
+        self.get_data_directory("producer-1").rename(self.get_path("erased"))
+        self.cluster.start()
+        for name in ("producer-0", "producer-1"):
+            self.cluster.wait_until_ready(name)
+            status = self.cluster.fetch_node_status(name)
+            self.assertEqual((status["generation"], status["generation_pending"]), (number, 0))
+        self.assertEqual(int(self.open_wallet("bob")["wallet"]), 1101)

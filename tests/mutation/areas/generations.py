@@ -1,0 +1,32 @@
+from definitions import Mutation, Test, disable_condition, make_scenario
+
+GUARD = "src/full_node/producer/generation_guard.cpp"
+RULES = "src/state_machine/ledger/generation_rules.cpp"
+DRAFT = "src/tools/governance/recovery_generation.cpp"
+LYING_LEADER = make_scenario("GenerationScenarioTest.LyingLeaderNeitherPaysBeforeTheGenerationNorDropsKeptBlocks")
+VALID_START = Test("ledger_tests", "GenerationTest.StartNeedsGovernanceAHigherNumberAndABlockOfItsOwn")
+
+MUTATIONS = [
+    Mutation("generation-attests-any-block", GUARD, "? UINT64_MAX : parent_height_max;", "? UINT64_MAX : UINT64_MAX;",
+             [make_scenario("GenerationScenarioTest.LyingLeaderDoesNotPayBeforeTheGeneration")]),
+    Mutation("generation-ignores-kept-blocks", GUARD, "if (!is_pending() || tree_.is_on_chain(get_kept_tip()))",
+             "if (operation_ || !is_pending())", [LYING_LEADER]),
+    Mutation("generation-forgotten-at-a-start", GUARD, "operation_(file_.read_value())", "operation_(std::nullopt)",
+             [make_scenario("GenerationScenarioTest.PowerLossOfAllHoldersAfterTheRecoveryKeepsTheInterval")]),
+    Mutation("generation-not-sent-on-connect", "src/full_node/producer/ordering_service.cpp",
+             "generation_guard_.send_pending_start(peer_index);", "",
+             [make_scenario("GenerationScenarioTest.HolderThatMissedTheRecoveryGetsTheStartFromItsPeers")]),
+    Mutation("recovery-precedes-its-generation", "src/tools/governance/recovery_client.cpp",
+             "(has_waited && has_release_quorum(membership, holder_indexes))", "has_waited",
+             [make_scenario("GenerationScenarioTest.ValidatorsGetNoRecoveryBeforeAReleaseQuorumHasSyncedTheStart")]),
+    Mutation("second-recovery-omits-the-generation", DRAFT, " && !is_generation_pending(reported)", "",
+             [Test("governance_tests",
+                   "GenerationDraftTest.RecoveryWithWitnessesDeclaresTheLossOfAPendingGeneration")]),
+    Mutation("generation-names-an-unfinalized-lock", DRAFT, "certificate.is_finalizing() && ", "",
+             [Test("governance_tests", "GenerationDraftTest.GenerationNamesTheViewFloorAndTheHighestFinalBlock")]),
+    Mutation("generation-without-governance", RULES,
+             "verify_generation_start(context.chain_id, *context.membership, *operation)", "true", [VALID_START]),
+    Mutation("generation-starts-twice", RULES, "start.generation.number > registry.get_generation()",
+             "start.generation.number >= registry.get_generation()", [VALID_START]),
+    disable_condition("generation-shares-its-block", RULES, "descriptor.transaction_count != 1", [VALID_START]),
+]

@@ -1,0 +1,213 @@
+#include "availability/messages.hpp"
+#include "simulation/recovery_operator.hpp"
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint32_t holder_count = 5;
+constexpr uint32_t stored_holder_index = 3;
+
+/// Each test restores all holders to an idle chain and erases the validators, while a client submits a transfer. No
+/// final block is lost, which the checkers would report, but the recovery cannot know that.
+class GenerationScenarioTest : public LoadedClusterTest {
+ protected:
+  GenerationScenarioTest() : LoadedClusterTest({.chain = {.producer_count = holder_count, .governance_key_count = 3}}) {
+    cluster.stop_load();
+    cluster.finish();
+    crash_provers();
+    cluster.run_for(1s);
+    for (uint32_t index = 0; index < holder_count; ++index) backups.push_back(get_holder(index).back_up_disk());
+  }
+
+  ClusterMember& get_holder(uint32_t index) { return cluster.get_member(make_producer_id(index)); }
+
+  /// Returns a transfer that is in a block on every holder's disk, and that no validator has locked.
+  const Submission& store_transfer() {
+    const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+    cluster.run_for(300ms);
+    return submission;
+  }
+
+  /// Adds the blocks that a holder has stored since to its backup, without their certificates.
+  void add_later_blocks(uint32_t holder_index) {
+    for (const auto& [path, content] : get_holder(holder_index).back_up_disk().image.files) {
+      if (path.extension() == ".blocks") backups[holder_index].image.files[path] = content;
+    }
+  }
+
+  void restore_cluster() {
+    for (ClusterMember& member : cluster.get_members()) {
+      const auto [role, index] = member.get_id();
+      member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
+    }
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
+    expect_finality_halt(2s);
+  }
+
+  RecoveryDraft create_draft() {
+    return governance.create_draft({.accepted_warnings = {"witnesses_missing", "nodes_missing"}});
+  }
+
+  /// Expects that the draft's kept blocks become final, directly followed by its generation, and then by the transfer.
+  void expect_generation(const RecoveryDraft& draft) {
+    cluster.wait_until("the waiting transfer has a receipt", [&] { return waiting_transfer->record.has_value(); });
+    cluster.finish();
+    const LedgerChecker& ledger = cluster.get_checker().get_ledger();
+    const GenerationStart& start = draft.generation.value().start;
+    EXPECT_THAT(ledger.get_model().get_registry().generations, ElementsAre(start.generation));
+    EXPECT_EQ(ledger.get_header(start.kept_tip.height).ordering_id, start.kept_tip.ordering_id);
+    const BlockHeader& header = ledger.get_header(start.kept_tip.height + 1);
+    EXPECT_EQ(header.transaction_count, 1U);
+    EXPECT_EQ(header.outcome_count, 0U);
+    EXPECT_GT(waiting_transfer->height, header.height);
+  }
+
+  /// Gives `fault_name` to the leader of the first view after the recovery.
+  ClusterMember& install_first_leader(const RecoveryDraft& draft, std::string_view fault_name) {
+    ClusterMember& leader = get_holder(cluster.get_chain().get_leader(draft.get_recovery().view_floor + 1));
+    leader.restart(fault_name);
+    return leader;
+  }
+
+  void crash_provers() {
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::prover) member.host.crash();
+    }
+  }
+
+  std::vector<DiskBackup> backups;
+  const Submission* waiting_transfer = nullptr;
+  RecoveryOperator governance{cluster};
+};
+
+TEST_F(GenerationScenarioTest, GenerationPrecedesEveryNewTransaction) {
+  restore_cluster();
+  const RecoveryDraft draft = create_draft();
+  ASSERT_TRUE(governance.apply_draft(draft));
+  expect_generation(draft);
+  EXPECT_EQ(get_holder(0).get_number("generation"), draft.get_recovery().view_floor);
+}
+
+TEST_F(GenerationScenarioTest, BlocksOfOneHolderAreKeptEvenIfTheirTimestampsAreStale) {
+  store_transfer();
+  const Submission& stored_transfer = store_transfer();
+  add_later_blocks(stored_holder_index);
+  restore_cluster();
+  cluster.run_for(40s);
+  const RecoveryDraft draft = create_draft();
+  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+  ASSERT_TRUE(governance.apply_draft(draft));
+  expect_generation(draft);
+  EXPECT_LE(stored_transfer.height, draft.get_kept_height());
+}
+
+TEST_F(GenerationScenarioTest, LyingLeaderNeitherPaysBeforeTheGenerationNorDropsKeptBlocks) {
+  store_transfer();
+  add_later_blocks(stored_holder_index);
+  restore_cluster();
+  const RecoveryDraft draft = create_draft();
+  const ClusterMember& liar = install_first_leader(draft, "ignore-generation");
+  bool has_ordered_block = false;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    has_ordered_block |= &message.sender == &liar.host && message.channel == Channel::ordering &&
+                         has_alternative_tag<OrderingMessage, BlockOrder>(*message.bytes);
+  });
+  ASSERT_TRUE(governance.apply_draft(draft));
+  expect_generation(draft);
+  EXPECT_TRUE(has_ordered_block);
+}
+
+TEST_F(GenerationScenarioTest, LyingLeaderDoesNotPayBeforeTheGeneration) {
+  restore_cluster();
+  const RecoveryDraft draft = create_draft();
+  install_first_leader(draft, "ignore-generation");
+  ASSERT_TRUE(governance.apply_draft(draft));
+  expect_generation(draft);
+}
+
+TEST_F(GenerationScenarioTest, PowerLossOfAllHoldersAfterTheRecoveryKeepsTheInterval) {
+  restore_cluster();
+  const RecoveryDraft draft = create_draft();
+  for (uint32_t index = 0; index < holder_count; ++index)
+    get_holder(index).host.settings.sync_duration = {200ms, 200ms};
+  // By the first proposal, the validators have synced their new records, and no holder has synced a new block.
+  cluster.schedule_after_message(is_consensus_message<SignedProposal>, [&] {
+    for (uint32_t index = 0; index < holder_count; ++index) get_holder(index).host.lose_power(PowerLossMode::drop_all);
+    for (uint32_t index = 0; index < holder_count; ++index) get_holder(index).restart();
+  });
+  ASSERT_TRUE(governance.apply_draft(draft));
+  expect_generation(draft);
+}
+
+TEST_F(GenerationScenarioTest, HolderThatMissedTheRecoveryGetsTheStartFromItsPeers) {
+  restore_cluster();
+  const RecoveryDraft draft = create_draft();
+  ClusterMember& absent_holder = install_first_leader(draft, "");
+  absent_holder.host.crash();
+  crash_provers();
+  ASSERT_TRUE(governance.apply_draft(draft));
+  absent_holder.restart();
+  cluster.wait_until(
+      "the holder has the start", [&] { return absent_holder.get_number("generation_pending") == 1; }, 2s);
+  cluster.run_for(3s);
+  for (uint32_t index = 0; index < holder_count; ++index) EXPECT_FALSE(get_holder(index).get_status().is_ready);
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  expect_generation(draft);
+}
+
+TEST_F(GenerationScenarioTest, ValidatorsGetNoRecoveryBeforeAReleaseQuorumHasSyncedTheStart) {
+  restore_cluster();
+  const RecoveryDraft draft = create_draft();
+  for (const uint32_t index : {0U, 1U}) get_holder(index).host.crash();
+  EXPECT_EQ(get_error_code(governance.apply_draft(draft)), "cluster_unreachable");
+  for (const uint32_t index : {0U, 1U}) get_holder(index).restart();
+  expect_finality_halt(5s);
+  ASSERT_TRUE(governance.apply_draft(draft));
+  expect_generation(draft);
+}
+
+TEST_F(GenerationScenarioTest, SecondRecoveryReplacesAStartWhoseKeptBlockIsGone) {
+  store_transfer();
+  const DiskBackup first_backup = backups[stored_holder_index];
+  add_later_blocks(stored_holder_index);
+  restore_cluster();
+  const RecoveryDraft first = create_draft();
+  get_holder(stored_holder_index).restore_disk(first_backup);
+  get_holder(stored_holder_index).restart();
+  ASSERT_TRUE(governance.apply_draft(first));
+  cluster.run_for(10s);
+  EXPECT_FALSE(waiting_transfer->record);
+
+  const RecoveryDraft second = create_draft();
+  EXPECT_THAT(governance.list_warnings(second), testing::IsEmpty());
+  EXPECT_LT(second.get_kept_height(), first.get_kept_height());
+  ASSERT_TRUE(governance.apply_draft(second));
+  expect_generation(second);
+  EXPECT_EQ(get_error_code(governance.apply_draft(first)), "recovery_outdated");
+}
+
+TEST_F(GenerationScenarioTest, SecondRecoveryReplacesAStartWhoseSignersAKeptBlockRetires) {
+  MembershipDelta delta;
+  delta.governance = {{cluster.get_plan().create_key()}, 1};
+  cluster.change_membership(delta);
+  cluster.run_for(300ms);
+  add_later_blocks(stored_holder_index);
+  restore_cluster();
+  const RecoveryDraft first = create_draft();
+  ASSERT_TRUE(governance.apply_draft(first));
+  cluster.wait_until("the kept block has ended the epoch", [&] { return cluster.get_final_epoch() == 1; });
+  expect_finality_halt(5s);
+  EXPECT_FALSE(waiting_transfer->record);
+
+  const RecoveryDraft second = create_draft();
+  EXPECT_EQ(second.generation.value().start.generation.lock_height, first.generation->start.generation.lock_height);
+  ASSERT_TRUE(governance.apply_draft(second));
+  expect_generation(second);
+}
+
+}  // namespace
+}  // namespace proofledger
