@@ -94,7 +94,11 @@ class PayoutTestCase(ClusterTestCase):
     """Gives each test its own sender."""
 
     shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "ids"}
-    senders = itertools.count(RECIPIENT_COUNT + 1)
+
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.senders = itertools.count(RECIPIENT_COUNT + 1)
 
     def setUp(self):
         self.sender = next(self.senders)

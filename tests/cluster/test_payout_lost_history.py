@@ -1,6 +1,5 @@
 """Payouts on a chain with a block that no holder has."""
 
-from harness import DEFAULT_BALANCE
 from lost_block_case import LostBlockCase
 from payout_case import Row, start_payout
 
@@ -21,5 +20,5 @@ class PayoutLostHistoryTest(LostBlockCase):
         self.assertEqual((report["previously_paid_row_count"], report["paid_row_count"]), (1, 2))
         self.assert_error(start_payout(cluster, 51, ROWS, resume=True, timeout=20).wait_for_json(1), "unavailable")
         start_payout(cluster, 51, ROWS[1:]).wait_for_json()
-        balances = cluster.export_balances()
-        self.assertEqual((balances[50], balances[51]), 2 * (DEFAULT_BALANCE - 1100,))
+        for sender in 50, 51:
+            self.assertEqual(cluster.run_command("wallet", "balance", wallet=sender)["final_balance"], "999989.00")

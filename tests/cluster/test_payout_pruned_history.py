@@ -25,6 +25,7 @@ class PayoutPrunedHistoryTest(ClusterTestCase):
         for name in archives[2:]:
             cluster.kill_node(name)
         error = start_payout(cluster, 99, rows, timeout=10).wait_for_json(1)["error"]
-        self.assertIn(error["code"], ("pruned", "query_timeout", "timeout"))
+        # Half of the holders cannot confirm that their state is current.
+        self.assertEqual(error["code"], "not_ready")
         cluster.start()
         self.assertEqual(cluster.export_balances()[99], DEFAULT_BALANCE - 777)
