@@ -19,5 +19,7 @@ unproven header hashes, and cached the result for a second. Pruned headers, thre
 **What went wrong.** The first version skipped a producer whose certificate was invalid. After a restore that lost a hand-over, a liar could teach a new client that hand-over, under which every honest
 certificate of the same epoch number is invalid, and so become the only available producer. An invalid certificate now makes the verifier compare the producer's hand-overs with its own.
 
+It also waited beyond `attemptTimeoutMs` only for two exhausted quotas. During a recovery every honest producer is `not_ready`, which left a liar as the only answer. Two such refusals now count too.
+
 **What remains.** If every other URL is unavailable for `attemptTimeoutMs`, one URL can replay a lost chain. A client cannot distinguish that from an honest URL beside silent ones,
 since it receives the same bytes in both cases; waiting longer would turn one silent URL of two into a halt.

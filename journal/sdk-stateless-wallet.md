@@ -25,6 +25,13 @@ Each run's balance was checked.
 
 A process's first payment took 215 to 548 ms, against about 100 ms for later ones. It has one submission; the rest is two reads and the start of the BLS thread.
 
+A batch of 30,000, with 0.2.1 and this version alternately on one cluster, at a load average of 31 to 41:
+
+| Version | Seconds | CPU for each row, ms |
+|---|---|---|
+| 0.2.1, with `FileStore` | 9.9, 9.3, 6.4, 8.5 | 0.43, 0.43, 0.36, 0.43 |
+| Stateless | 7.5, 6.6, 5.6, 8.7 | 0.35, 0.36, 0.32, 0.39 |
+
 **What went wrong.**
 
 - The look-up after a refusal first hid the refusal: if the producer answered no look-up either, the call reported `timeout`.

@@ -26,6 +26,8 @@ export interface QueryOptions<Value> {
   isEqual?: (left: Value, right: Value) => boolean;
 }
 
+const transientRefusalCodes = ["quota_exceeded", "not_ready", "overloaded"];
+
 /** Sends one query to as many producers as it takes, and repeats it at each that fails. */
 export class QueryRun<Value> {
   readonly #answers: Value[] = [];
@@ -143,9 +145,9 @@ export class QueryRun<Value> {
   }
 
   #areOthersUnavailable(): boolean {
-    // One report of an exhausted quota can be a lie. Of two, one is true, and its producer answers later.
+    // One such refusal can be a lie. Of two, one is true, and its producer answers later.
     const errors = [...this.#failures.errors.values()];
-    if (errors.filter((error) => hasErrorCode(error, "quota_exceeded")).length > 1) return false;
+    if (errors.filter((error) => hasErrorCode(error, ...transientRefusalCodes)).length > 1) return false;
     return [...this.#unansweredProducers].every((producer) => this.#isUnavailable(producer));
   }
 

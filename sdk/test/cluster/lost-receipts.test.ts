@@ -185,6 +185,17 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
     await assertPaidTotal(wallet, 1n);
   });
 
+  test("is not reported while the honest URLs are not ready for longer than attemptTimeoutMs", async (context) => {
+    const readyTimeMs = performance.now() + 6000;
+    const startHonestUrl = () =>
+      startMockProducer(context, ({ forward }) =>
+        performance.now() < readyTimeMs ? createProblem("not_ready") : forward(cluster.listUrls()[0]),
+      );
+    const lyingUrl = await startMockProducer(context, (mockRequest) => lostResponses.get(getReplayKey(mockRequest)));
+    const client = cluster.createClient({ urls: [lyingUrl, await startHonestUrl(), await startHonestUrl()] });
+    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
+  });
+
   test("is not reported by the only reachable URL, whose client stops once another answers", async (context) => {
     let isHonestUrlDown = true;
     const beforeHonestRequest = () => {

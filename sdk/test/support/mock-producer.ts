@@ -52,8 +52,10 @@ export function createClaims(request: MockRequest, result: object) {
   return { finalized_height: 1, results: request.transactions.map(() => result), proofs: [] };
 }
 
-export function createProblem(code: "pruned" | "quota_exceeded") {
-  return { status: code === "pruned" ? 410 : 429, code, detail: code, retryable: true };
+const problemStatuses = { pruned: 410, quota_exceeded: 429, not_ready: 503 };
+
+export function createProblem(code: keyof typeof problemStatuses) {
+  return { status: problemStatuses[code], code, detail: code, retryable: true };
 }
 
 export function withholdResponse(): Promise<never> {

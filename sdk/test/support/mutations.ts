@@ -28,6 +28,12 @@ const rows: Record<string, Row> = {
     "true",
     "cluster/lost-receipts",
   ],
+  "head: two transient refusals": [
+    "transport/query-run",
+    "hasErrorCode(error, ...transientRefusalCodes)",
+    "false",
+    "cluster/lost-receipts",
+  ],
   "head: certificate before a generation": [
     "verification/chain-head",
     "return !isLocked &&",
