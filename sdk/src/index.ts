@@ -3,6 +3,7 @@ export { LedgerError, LostBlockError, UnresolvedError, VerificationError } from 
 export type { AccountMode, AccountProof, IdProof } from "./format/account.js";
 export type { Operation } from "./format/operation.js";
 export { derivePaymentId, type PaymentAttempt } from "./format/payment-id.js";
+export { formatPublicKey, parsePublicKey } from "./format/public-key.js";
 export type { Outcome, Receipt } from "./format/receipt.js";
 export { encodeReference, formatReference } from "./format/reference.js";
 export { type AccountName, formatAddress, formatAmount, parseAccountName, parseAmount } from "./format/text.js";

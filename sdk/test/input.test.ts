@@ -10,7 +10,10 @@ import {
   type ClientOptions,
   createSigner,
   encodeReference,
+  formatPublicKey,
   formatReference,
+  type LedgerError,
+  parsePublicKey,
   type PaymentRequest,
   readKeyFile,
   Verifier,
@@ -120,6 +123,20 @@ test("a reference is displayed in a form that encodes to the same bytes", () => 
   for (const reference of [digits, "a\tb", "é".repeat(9), Uint8Array.of(0xff), Uint8Array.of(0, 65)]) {
     const encoded = encodeReference(reference);
     assert.deepEqual([formatReference(encoded), encodeReference(encoded)], [encoded, encoded]);
+  }
+});
+
+test("the text of a public key needs its prefix and checksum, and no error quotes it", async () => {
+  assert.equal(formatPublicKey(new Uint8Array(32)), `plpub-${"0".repeat(64)}-190a55ad`);
+  const signer = createSigner(Buffer.alloc(32, 1));
+  const text = formatPublicKey(signer.publicKey);
+  for (const form of [text, text.toUpperCase()]) assert.deepEqual(parsePublicKey(form), signer.publicKey);
+  const digits = text.split("-")[1] ?? assert.fail();
+  const wallet = new Client({ genesis, urls: ["http://127.0.0.1:1"] }).createWallet({ account: 0, signer });
+  for (const newKey of [digits, `plpub-${digits}`, `plpub-${digits}-00000000`, `${text}\n`]) {
+    const isExpected = (error: LedgerError) =>
+      error.code === "key_invalid" && !error.message.includes(digits.slice(0, 16));
+    await assert.rejects(wallet.rotateKey({ idempotencyKey: "a", newKey }), isExpected);
   }
 });
 

@@ -3,6 +3,7 @@
 import { LedgerError } from "../errors.js";
 import { copyRequest, type FieldTypes, parsedSeparately } from "../format/fields.js";
 import { derivePaymentId } from "../format/payment-id.js";
+import { encodePublicKey } from "../format/public-key.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import type { WalletCurrency } from "../session/account-cache.js";
 import type { Signer } from "../signer.js";
@@ -12,7 +13,6 @@ import {
   amountFields,
   copyIdempotentRequest,
   createReferencedIntent,
-  encodePublicKey,
   getMinorUnits,
   type KeyRequest,
   type ReferencedRequest,

@@ -6,6 +6,7 @@ import { LedgerError } from "../errors.js";
 import { copyRequest, type FieldTypes, parsedSeparately } from "../format/fields.js";
 import type { Operation } from "../format/operation.js";
 import { attemptMax, validateIdempotencyKey } from "../format/payment-id.js";
+import { encodePublicKey, parsePublicKey } from "../format/public-key.js";
 import { encodeReference } from "../format/reference.js";
 import { type AccountName, amountMax, createArgumentError, parseAccountName, parseAmount } from "../format/text.js";
 import type { WalletCurrency } from "../session/account-cache.js";
@@ -49,13 +50,15 @@ export type PaymentRequest = ReferencedRequest &
   };
 
 export interface OpenAccountRequest extends IdempotentRequest {
-  ownerKey: Uint8Array;
+  /** 32 bytes, or the text of `formatPublicKey`. */
+  ownerKey: Uint8Array | string;
   /** An ISO 4217 code. */
   currency: string;
 }
 
 export interface RotateKeyRequest extends IdempotentRequest {
-  newKey: Uint8Array;
+  /** 32 bytes, or the text of `formatPublicKey`. */
+  newKey: Uint8Array | string;
 }
 
 const keyFields: FieldTypes<KeyRequest> = { idempotencyKey: parsedSeparately };
@@ -159,16 +162,9 @@ export function getMinorUnits(
   throw createArgumentError("amount_invalid", "the amount in minor units", value, `a bigint from 1 to ${amountMax}`);
 }
 
-export function encodePublicKey(name: string, key: Uint8Array): string {
-  // The value is left out of the message, because it may be a secret key that was passed by mistake.
-  if (!(key instanceof Uint8Array) || key.length !== 32) {
-    throw new LedgerError("key_invalid", `${name} is not a Uint8Array of 32 bytes`);
-  }
-  return Buffer.from(key).toString("hex");
-}
-
 /** Producers refuse a key without prime order, but a refusal has no proof, so it would leave the request unresolved. */
-function encodeAccountKey(name: string, key: Uint8Array): string {
+function encodeAccountKey(name: string, value: Uint8Array | string): string {
+  const key = typeof value === "string" ? parsePublicKey(value, name) : value;
   const encodedKey = encodePublicKey(name, key);
   if (hasPrimeOrder(key)) return encodedKey;
   throw new LedgerError("key_invalid", `${name} is not an Ed25519 public key: it encodes no point of prime order`);

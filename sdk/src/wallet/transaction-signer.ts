@@ -3,6 +3,7 @@ import { randomInt } from "node:crypto";
 import { LedgerError, toError } from "../errors.js";
 import { mapCosignatures, type Operation } from "../format/operation.js";
 import type { PaymentAttempt } from "../format/payment-id.js";
+import { encodePublicKey } from "../format/public-key.js";
 import {
   getCosigningMessage,
   getSigningMessage,
@@ -17,7 +18,6 @@ import type { Deadline } from "../transport/deadline.js";
 import { limitTime } from "../transport/retry.js";
 import { getGenerationNumber } from "../verification/chain-head.js";
 import type { CosigningParty, TransactionContent } from "./intent.js";
-import { encodePublicKey } from "./requests.js";
 
 /** Ten minutes of blocks at the highest rate. */
 const validityBlockCount = 12_000;

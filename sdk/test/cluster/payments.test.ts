@@ -10,6 +10,7 @@ import {
   deriveReference,
   derivePaymentId,
   formatAddress,
+  formatPublicKey,
   getSigningMessage,
   readDevelopmentKey,
   type Signer,
@@ -140,7 +141,7 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
       currency: "USD",
     });
     assert.equal(account, 1000);
-    const opening = { idempotencyKey: "open", ownerKey: firstSigner.publicKey, currency: "USD" };
+    const opening = { idempotencyKey: "open", ownerKey: formatPublicKey(firstSigner.publicKey), currency: "USD" };
     assert.equal((await (await cluster.createWallet(0)).openAccount(opening)).openedAccount, account);
     await assert.rejects(registrar.openAccount({ ...opening, ownerKey: secondSigner.publicKey }), {
       code: "idempotency_conflict",
