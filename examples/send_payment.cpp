@@ -1,11 +1,11 @@
 // Pays 12.50 from wallet 0 to wallet 1 of a local cluster, verifies the receipt offline, and proves the recipient's
-// balance.
+// balance. A second run has the same idempotency key, and so pays nothing.
 
 #include <iostream>
 
 #include "api/json.hpp"
 #include "client/development_keys.hpp"
-#include "client/payment.hpp"
+#include "client/payer.hpp"
 #include "client/receipt_verification.hpp"
 #include "files/key_file.hpp"
 
@@ -30,16 +30,14 @@ Status run_example(const std::filesystem::path& cluster_directory) {
   const auto client = Client::create(*chain);
   PROOFLEDGER_RETURN_IF_ERROR(client);
 
-  const SigningKey key(derive_development_key(*wallet_seed, 0));
-  const auto result = send_payment(**client, key, {.sender = 0, .recipient = 1, .amount = 1250});
-  PROOFLEDGER_RETURN_IF_ERROR(result);
-  if (result->status != SubmissionStatus::finalized) {
-    return make_error(ErrorCode::from_name(get_submission_status_name(result->status)), "retry with nonce {}",
-                      result->transaction.nonce);
-  }
-  std::cout << get_outcome_name(result->get_record().outcome) << " at height " << result->get_height() << '\n';
+  const Transfer transfer{.recipient = 1, .amount = 1250, .currency = {'U', 'S', 'D'}};
+  const auto payment = make_keyed_payment((*chain)->chain_id, 0, "invoice-1042", transfer);
+  PROOFLEDGER_RETURN_IF_ERROR(payment);
+  const PaymentResult result = Payer(**client, 0, {derive_development_key(*wallet_seed, 0)}).send_payment(*payment);
+  if (result.error) return tl::unexpected(*result.error);
+  std::cout << get_payment_status_name(result.status) << " at height " << result.receipt.get_height() << '\n';
 
-  const Receipt receipt = result->extract_receipt();
+  const Receipt receipt = result.receipt.extract_receipt();
   const std::string receipt_text =
       format_receipt_file(receipt, list_receipt_handovers((*client)->get_epochs(), receipt));
   PROOFLEDGER_RETURN_IF_ERROR(verify_receipt_text(*chain, receipt_text));

@@ -89,6 +89,7 @@ TEST_F(PayerTest, OmittedReferenceMatchesOnlyThatOfTheKey) {
 
 TEST_F(PayerTest, ConcurrentBatchesPayEachKeyOnce) {
   std::vector<KeyedPayment> payments;
+  payments.reserve(3000);
   for (size_t index = 0; index < 3000; ++index) payments.push_back(make_transfer(fmt::format("row-{}", index / 2), 1));
   std::array<std::future<std::vector<PaymentResult>>, 3> futures;
   for (auto& future : futures) future = std::async(std::launch::async, [&] { return payer.send_payments(payments); });

@@ -28,6 +28,8 @@ FALLBACK_START_ID_ROOT = Path(pwd.getpwuid(os.geteuid()).pw_dir) / ".local/state
 PORT_BLOCK_SIZE = 64
 DEFAULT_BALANCE = 100_000_000
 SMALL_CLUSTER = {"producers": 4, "provers": 2, "validators": 7, "wallets": 100}
+# Its wallets accept format 1, which released clients sign.
+LEGACY_CLUSTER = {**SMALL_CLUSTER, "account_mode": "legacy"}
 
 # Lets the atexit handlers stop the clusters, whose processes are detached.
 signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -97,6 +99,11 @@ def send_http_request(url, body=None):
         return response.status, json.loads(response.read())
     finally:
         connection.close()
+
+
+def format_payment_path(payment):
+    """Returns the HTTP path that looks up the output of a command by its idempotency key."""
+    return f"/v1/accounts/{payment['sender']}/payment?key={urllib.parse.quote(payment['idempotency_key'])}"
 
 
 def is_process_running(pid):

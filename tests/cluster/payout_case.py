@@ -93,7 +93,7 @@ def issue_token(cluster, name, **options):
 class PayoutTestCase(ClusterTestCase):
     """Gives each test its own sender."""
 
-    shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "ids"}
+    shared_cluster_options = SMALL_CLUSTER
 
     @classmethod
     def setUpClass(cls):

@@ -9,7 +9,7 @@ from harness import SMALL_CLUSTER, run_command, wait_until
 
 
 class CurrencyTest(CurrencyCase):
-    shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "ids"}
+    shared_cluster_options = SMALL_CLUSTER
 
     def test_exchange_applies_all_legs_once_or_none(self):
         key_file, provider, recipient = self.open_wallets("JPY:0", "20000")

@@ -7,7 +7,7 @@ from test_retention import SETTINGS
 
 class DealLostHistoryTest(DealCase, LostBlockCase):
     def test_lost_blocks_neither_repeat_nor_prevent_a_deal(self):
-        cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4, account_mode="ids",
+        cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4,
                                                               set="producer.snapshot_interval_transactions=1000")
         self.run_command("registry", "apply", add_issuer=["USD:24", "USD:25"])
         lost_height = self.run_command(*self.make_exchange(10), "--from", 12)["height"]
@@ -20,8 +20,7 @@ class DealLostHistoryTest(DealCase, LostBlockCase):
         self.assertEqual([self.get_balance(wallet) for wallet in (10, 14, 26, 30)], 4 * ["999996.00"])
 
     def test_archive_returns_the_outcome_of_a_pruned_deal(self):
-        cluster = self.cluster = self.workspace.start_cluster(archives=4, validators=4, account_mode="ids",
-                                                              set=SETTINGS)
+        cluster = self.cluster = self.workspace.start_cluster(archives=4, validators=4, set=SETTINGS)
         outcome = self.run_command(*self.make_exchange(10), "--from", 12)
         while not all(cluster.fetch_node_status(node["name"])["pruned_height"] > outcome["height"]
                       for node in cluster.list_nodes("producer")):

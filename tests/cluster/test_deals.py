@@ -10,7 +10,7 @@ from payout_case import pause_finality
 
 
 class DealTest(DealCase):
-    shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "ids"}
+    shared_cluster_options = SMALL_CLUSTER
 
     @classmethod
     def setUpClass(cls):

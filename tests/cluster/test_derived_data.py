@@ -8,7 +8,7 @@ from unittest import mock
 
 from api_client import sign_transactions
 from failure_case import FailureTestCase
-from harness import BIN_DIRECTORY, send_http_request, wait_until
+from harness import BIN_DIRECTORY, format_payment_path, send_http_request, wait_until
 
 NAME = "producer-2"
 
@@ -22,7 +22,7 @@ class DerivedDataTest(FailureTestCase):
 
     def test_snapshot_with_a_full_nonce_tree_is_downloaded(self):
         self.start_cluster(["producer.snapshot_interval_transactions=2000", "producer.snapshot_sync_transactions_min=1",
-                            "producer.idle_block_interval_ms=20"], provers=1, validators=4)
+                            "producer.idle_block_interval_ms=20"], provers=1, validators=4, account_mode="legacy")
         url = self.cluster.get_node("producer-0")["url"] + "/v1/transactions/batch?wait=final"
 
         def is_batch_applied(transactions):
@@ -69,7 +69,7 @@ class DerivedDataTest(FailureTestCase):
             shutil.rmtree(self.get_directory(name).rename(self.get_directory("deleted")))
         wait_until("a snapshot exists again", lambda: list(snapshot_directory.glob("*.snapshot")))
         wait_until("the index is discarded", lambda: self.get_number("index_discards_total"))
-        url = f"{self.cluster.get_node(NAME)['url']}/v1/transactions/1/{payment['nonce']}"
+        url = self.cluster.get_node(NAME)["url"] + format_payment_path(payment)
         wait_until("the payment is indexed", lambda: send_http_request(url)[1].get("height") == payment["height"])
         lines = Path(self.cluster.get_node(NAME)["log_file"]).read_text().splitlines()
         records = [json.loads(line) for line in lines if "outcome index" in line]

@@ -107,7 +107,7 @@ class DisasterSequenceTest(FailureTestCase):
 
     def test_every_receipt_survives(self):
         self.start_cluster(["producer.snapshot_interval_transactions=500", "producer.snapshot_sync_transactions_min=1"],
-                           producers=5, provers=2, validators=4)
+                           producers=5, provers=2, validators=4, account_mode="legacy")
         rows = [(sender, nonce, make_transfer(RECIPIENT, 1)) for nonce in range(BATCH_COUNT) for sender in SENDERS]
         transactions = [transaction for offset in range(0, len(rows), REQUEST_ROW_COUNT_MAX)
                         for transaction in sign_transactions(self.cluster, rows[offset:offset + REQUEST_ROW_COUNT_MAX])]

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from failure_case import FailureTestCase
-from harness import TIMEOUT_SECONDS, send_http_request, wait_until
+from harness import TIMEOUT_SECONDS, format_payment_path, send_http_request, wait_until
 from test_diagnose import wait_for_diagnosis
 
 sys.path.append(str(Path(__file__).parents[2] / "bench"))
@@ -81,7 +81,7 @@ class DiskReplacementTest(FailureTestCase):
             load.result()
         self.assertEqual(self.count_fewest_copies(self.list_names("producer")), 5)
         for node in self.cluster.list_nodes("producer"):
-            _, transaction = send_http_request(f"{node['url']}/v1/transactions/1/{payment['nonce']}")
+            _, transaction = send_http_request(node["url"] + format_payment_path(payment))
             self.assertEqual((transaction["status"], transaction["height"]), ("final", payment["height"]))
         self.assert_audit_passes(self.cluster)
 

@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_responses, make_payment, make_transfer,
                         sign_transactions)
-from harness import DEFAULT_BALANCE, SMALL_CLUSTER, ClusterTestCase, wait_until
+from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, ClusterTestCase, wait_until
 
 # This cluster prunes nothing. test_retention.py requests a pruned header.
 UNREACHABLE_RESPONSES = {("getBlock", "410")}
@@ -26,7 +26,7 @@ def get_key(item):
 class HttpApiTest(ClusterTestCase):
     """The steps share a cluster and their coverage, so they are one test."""
 
-    shared_cluster_options = SMALL_CLUSTER
+    shared_cluster_options = LEGACY_CLUSTER
 
     def call(self, name, body=None, expected_status=200, node="producer-0", **parameters):
         status, value = call_operation(self.cluster.get_node(node)["url"], name, body, **parameters)

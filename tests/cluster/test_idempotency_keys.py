@@ -5,7 +5,7 @@ import re
 import subprocess
 
 from deal_case import DealCase
-from harness import BIN_DIRECTORY, SMALL_CLUSTER, Command, run_command, wait_until
+from harness import BIN_DIRECTORY, LEGACY_CLUSTER, SMALL_CLUSTER, Command, run_command, wait_until
 from payout_case import pause_finality, read_csv
 
 EXCESSIVE_AMOUNT = 1_000_001
@@ -20,7 +20,7 @@ class KeyCase(DealCase):
 
 
 class IdempotencyKeyTest(KeyCase):
-    shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "ids"}
+    shared_cluster_options = SMALL_CLUSTER
 
     def test_every_kind_executes_once_and_refuses_other_fields(self):
         first_key, second_key = (run_command("key", "create", self.create_path("key"))["public_key"] for _ in range(2))
@@ -210,7 +210,7 @@ class IdempotencyKeyTest(KeyCase):
 
 
 class LegacyWalletTest(KeyCase):
-    shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "legacy"}
+    shared_cluster_options = LEGACY_CLUSTER
 
     def test_wallet_pays_with_nonces_until_it_enables_keys(self):
         self.assertEqual(self.cluster.transfer(10, 11, 1)["nonce"], "0")

@@ -99,7 +99,7 @@ class MembershipTest(MembershipTestCase):
         self.assertEqual(cluster.transfer(3, 4, "1.00", nonce=0)["outcome"], "applied")
 
     def test_chain_refuses_unauthorized_changes(self):
-        self.start_cluster()
+        self.start_cluster(account_mode="legacy")
         cluster = self.cluster
         key_files = [cluster.directory / "governance.key", self.get_path("second.key")]
         second_key = run_command("key", "create", key_files[1])["public_key"]

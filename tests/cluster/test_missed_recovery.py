@@ -17,7 +17,7 @@ RECIPIENT = 2
 
 class MissedRecoveryTestCase(ClusterTestCase):
     def setUp(self):
-        cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4)
+        cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4, account_mode="legacy")
         backup = self.get_path(f"{self.id()}-backup")
         self.survivor = cluster.get_node("producer-3" if cluster.wait_for_leader() == "producer-4" else "producer-4")
         # The backup has all final blocks, so that no abort on a conflicting header races with the survivor's batches.

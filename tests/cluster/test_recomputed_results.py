@@ -70,7 +70,7 @@ class RecomputedResultsTest(ClusterTestCase):
 
     def wait_until_indexed(self, payment):
         def is_indexed(node):
-            _, answer = call_operation(node["url"], "getTransaction", sender=1, nonce=str(payment["nonce"]))
+            _, answer = call_operation(node["url"], "getPayment", account=1, key=payment["idempotency_key"])
             return answer.get("height") == payment["height"]
 
         wait_until("the producers have the receipt", lambda: all(map(is_indexed, self.producers)))

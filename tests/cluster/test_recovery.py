@@ -4,7 +4,7 @@ import os
 import shutil
 from unittest import mock
 
-from harness import BIN_DIRECTORY, ClusterTestCase, send_http_request, wait_until
+from harness import BIN_DIRECTORY, ClusterTestCase, format_payment_path, send_http_request, wait_until
 
 TARGET = "producer-2"
 
@@ -15,7 +15,7 @@ class RecoveryTest(ClusterTestCase):
 
     def assert_history_is_restored(self, cluster, payment):
         """Checks that the target returns the receipt of `payment`, and never calls it unknown meanwhile."""
-        url = f"{cluster.get_node(TARGET)['url']}/v1/transactions/1/{payment['nonce']}"
+        url = cluster.get_node(TARGET)["url"] + format_payment_path(payment)
 
         def fetch_transaction():
             status_code, body = send_http_request(url)

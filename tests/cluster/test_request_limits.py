@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from api_client import sign_transactions
 from failure_case import read_process_status
-from harness import SMALL_CLUSTER, ClusterTestCase, send_http_request, wait_until
+from harness import LEGACY_CLUSTER, ClusterTestCase, send_http_request, wait_until
 from test_access import AccessTestCase
 
 
@@ -16,7 +16,7 @@ def format_status_request(row_count: int) -> str:
 
 
 class RequestLimitTest(AccessTestCase):
-    shared_cluster_options = SMALL_CLUSTER
+    shared_cluster_options = LEGACY_CLUSTER
 
     def issue_loaded_token(self, name, accounts=7, **options):
         """Returns once the producer accepts the token. It reads the registry as a whole, so no quota is used."""
@@ -118,7 +118,7 @@ class RequestLimitTest(AccessTestCase):
 class TailMemoryTest(ClusterTestCase):
     def test_tail_of_salt_transactions_stays_near_the_memory_limit(self):
         memory_max_mib, wallet_count, salted_count = 8, 4096, 32
-        cluster = self.workspace.start_cluster(validators=4, wallets=wallet_count,
+        cluster = self.workspace.start_cluster(validators=4, wallets=wallet_count, account_mode="legacy",
                                                set=f"producer.tail_memory_max_mib={memory_max_mib}")
         self.assert_payment_applies(cluster)
         for name in ("validator-2", "validator-3"):

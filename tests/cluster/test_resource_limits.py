@@ -52,7 +52,7 @@ def try_send(connection, data):
 class ResourceLimitTestCase(ClusterTestCase):
     def setUp(self):
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-        self.cluster = self.workspace.start_cluster(**{**SMALL_CLUSTER, "validators": 4})
+        self.cluster = self.workspace.start_cluster(**{**SMALL_CLUSTER, "validators": 4, "account_mode": "legacy"})
         self.assert_payment_applies(self.cluster)
         self.membership = json.loads(self.cluster.genesis_file.read_text())["membership"]
         self.chain_id = bytes.fromhex(self.cluster.get_status()["chain_id"])

@@ -61,7 +61,7 @@ class RetentionTest(ClusterTestCase):
             return [path for node in holders for path in Path(node["data_directory"]).glob(pattern)]
 
         def is_indexed(payment):
-            answers = [call_operation(node["url"], "getTransaction", sender=1, nonce=str(payment["nonce"]))[1]
+            answers = [call_operation(node["url"], "getPayment", account=1, key=payment["idempotency_key"])[1]
                        for node in producers]
             return all(answer.get("height") == payment["height"] for answer in answers)
 
@@ -86,7 +86,7 @@ class RetentionTest(ClusterTestCase):
             cluster.wait_until_ready(node["name"])
         payment = self.assert_payment_applies(cluster)
         wait_until("the new payment is indexed", lambda: is_indexed(payment))
-        _, problem = call_operation(producers[0]["url"], "getTransaction", sender=1, nonce=str(old_payment["nonce"]))
+        _, problem = call_operation(producers[0]["url"], "getPayment", account=1, key=old_payment["idempotency_key"])
         self.assertEqual((problem.get("code"), problem.get("retryable")), ("pruned", True), problem)
         self.assertEqual(list_numbers("index_discards_total"), [0, 0, 0])
 

@@ -7,10 +7,8 @@ import subprocess
 
 from currency_case import CurrencyCase
 from deal_case import DealCase
-from harness import BIN_DIRECTORY, SMALL_CLUSTER, run_command, wait_until
+from harness import BIN_DIRECTORY, LEGACY_CLUSTER, run_command, wait_until
 from known_failure import expect_known_failure
-
-LEGACY_CLUSTER = {**SMALL_CLUSTER, "account_mode": "legacy"}
 
 
 class RetryTest(CurrencyCase):

@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 from failure_case import FailureTestCase
-from harness import send_http_request, wait_until
+from harness import format_payment_path, send_http_request, wait_until
 from test_diagnose import wait_for_diagnosis
 
 sys.path.append(str(Path(__file__).parents[2] / "bench"))
@@ -53,7 +53,7 @@ class ShardingTest(FailureTestCase):
             self.assertEqual(self.count_copies(ordering_ids), {8})
 
         for node in self.cluster.list_nodes("producer"):
-            _, transaction = send_http_request(f"{node['url']}/v1/transactions/1/{payment['nonce']}")
+            _, transaction = send_http_request(node["url"] + format_payment_path(payment))
             self.assertEqual((transaction["status"], transaction["height"]), ("final", payment["height"]))
         self.assertGreater(self.cluster.fetch_node_status(name)["remote_reads_total"], 0)
         backup = self.cluster.run_command("backup", node=name, output=self.get_path("backup"))

@@ -15,7 +15,7 @@ HOLDER = "producer-0"
 
 class UnreadableSnapshotTest(ClusterTestCase):
     def setUp(self) -> None:
-        self.cluster = self.workspace.start_cluster(validators=4, provers=1,
+        self.cluster = self.workspace.start_cluster(validators=4, provers=1, account_mode="legacy",
                                                     set="producer.snapshot_interval_transactions=1000")
         self.names = [node["name"] for node in self.cluster.list_nodes("producer")]
         batch = sign_transactions(self.cluster, [(5, 0, make_transfer(6, 1))])

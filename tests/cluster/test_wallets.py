@@ -4,12 +4,12 @@ import datetime
 import stat
 
 from api_client import call_operation, make_transfer, sign_transactions
-from harness import SMALL_CLUSTER, ClusterTestCase, Command, run_command, wait_until
+from harness import LEGACY_CLUSTER, ClusterTestCase, Command, run_command, wait_until
 from payout_case import pay_cents, read_csv
 
 
 class WalletTest(ClusterTestCase):
-    shared_cluster_options = SMALL_CLUSTER
+    shared_cluster_options = LEGACY_CLUSTER
 
     def run_wallet_command(self, name, wallet, **options):
         return self.cluster.run_command("wallet", name, wallet=wallet, **options)

@@ -17,7 +17,7 @@ inline constexpr CurrencyCode development_currency{'U', 'S', 'D'};
 inline constexpr uint8_t development_decimal_count = 2;
 inline constexpr Amount default_opening_balance = 1'000'000'00;
 inline constexpr uint32_t default_wallet_count = 10'000;
-inline constexpr AccountMode default_account_mode = AccountMode::legacy;
+inline constexpr AccountMode default_account_mode = AccountMode::ids;
 
 /// Receives one line of progress, for standard error.
 using ProgressReporter = std::function<void(std::string_view)>;
