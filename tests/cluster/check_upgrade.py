@@ -135,6 +135,8 @@ class UpgradeCheck(ClusterTestCase):
                 time_ms = old[0]["time_ms"]
                 self.assertLessEqual(new[0].pop("earliest_time_ms", time_ms), time_ms)
                 self.assertGreaterEqual(new[0].pop("latest_time_ms", time_ms), time_ms)
+                # Earlier versions list no postings.
+                new[0].pop("postings", None)
                 self.assertEqual(old, new)
         subprocess.run(["node", "--input-type=module", "--eval", STREAM_VERIFIER, self.cluster.genesis_file,
                         self.archive_url, str(len(self.old_entries))], check=True)
