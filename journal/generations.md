@@ -58,8 +58,8 @@ comparison up to `lock_height`, so it is the highest *finality* certificate.
 ## The default placeholder count
 
 A constant fails when one backup is restored twice: the second generation skips the same range, and reuses the ids that were opened after the first.
-Nothing on the restored disks knows of them. Only the clock has moved, so the count grows by 10 a second of the state's age. That term ends at 2^20,
-or a month-old copy of a development cluster would need 2.5 GB for each holder.
+Nothing on the restored disks knows of them. Only the clock has moved, so the count grows by 10 a second of the state's age. That term ends at 2^20 or
+the ledger's size, or a month-old copy of a development cluster would need 2.5 GB for each holder.
 
 | `--placeholder-count` | `cluster recover`, three runs, s | A holder's resident memory, MB |
 |---|---|---|
@@ -86,6 +86,11 @@ The newest timestamp wins, not the greatest height: a fork is abandoned before i
 
 **Blocks on no reachable disk.** See [that argument](recovery-without-witnesses.md). The loss is now declared.
 
+**The owner of a kept wallet.** A stored block without a certificate is the same bytes whether it became final or was abandoned. If it opens a wallet, keeping it
+can give a lost address another owner, and dropping it loses a final block. The first needs a backup that ends between a leader change and the
+replacement block; the second needs only a backup under load. So it is kept. Freezing such wallets until a registrar confirms them would be safe in both
+cases, but needs a witness for each and a compliance authority, and was not built. `test_abandoned_opening_in_a_backup_takes_no_lost_address` is the expected failure.
+
 **A rollback of every disk.** Let all disks be imaged at time t. In history A the power fails at t. In history B the chain runs on, gives a receipt, and every
 disk returns to its image. Each node then starts from the same bytes in both, and receives the same messages, because its peers do too. Its clock shows
 some later time in both. The promise that a cluster resumes after a power loss of all nodes makes it resume in A, so it resumes in B and replaces the block.
@@ -93,4 +98,5 @@ Only a party outside the images can tell them apart, and that is a client with t
 
 Letting its certificate halt the holders would not prevent the loss, because the chain has resumed before the client returns. It would let anybody who has
 run a copy of the cluster, or holds retired keys, stop the ledger. So the certificate goes to `ConflictMonitor`, which only reads the header store.
-`test_rollback_of_every_disk_reverts_no_payment` stays as the expected failure.
+`test_rollback_of_every_disk_reverts_no_payment` stays as the expected failure. Afterwards `--declare-loss` starts a generation on the running chain.
+Nobody knows where that chain forked, so its `lock_height` is 0.

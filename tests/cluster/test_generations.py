@@ -1,6 +1,9 @@
 """A restore that loses the opening of a wallet gives its address to nobody else."""
 
+import shutil
+
 from harness import run_command, send_http_request, wait_until
+from known_failure import expect_known_failure
 from restore_case import RestoreTestCase, read_finality, report_conflict
 
 
@@ -43,6 +46,23 @@ class GenerationTest(RestoreTestCase):
             self.assert_wallet_is_unpayable(wallet)
         self.assertEqual(self.cluster.transfer(1, carol["address"], "5.00")["outcome"], "applied")
         self.assert_audit_passes(self.cluster)
+
+    def test_abandoned_opening_in_a_backup_takes_no_lost_address(self):
+        self.open_wallet("bob")
+        self.cluster.stop()
+        fork_directory = (self.get_data_directory("producer-0") / "blocks").rename(self.get_path("fork"))
+        # This stands for a leader change that abandons the block, so it skips no id.
+        self.restore_and_recover(placeholder_count=0)
+        alice = self.open_wallet("alice")
+        self.cluster.stop()
+        self.restore_holders()
+        shutil.copytree(fork_directory, self.get_data_directory("producer-0") / "blocks", dirs_exist_ok=True,
+                        ignore=shutil.ignore_patterns("final-certificate"))
+        self.recover_cluster()
+        payment = self.cluster.start_command("transfer", to=alice["address"], amount="5.00", **{"from": 1})
+        outcome = payment.wait_for_result()["outcome"]
+        with expect_known_failure("a recovery cannot tell an abandoned stored block from a final one"):
+            self.assertEqual(outcome, "unknown_recipient")
 
     def test_receipt_of_a_declared_loss_raises_no_alert(self):
         self.assert_payment_applies(self.cluster, receipt=self.get_path("lost.json"))

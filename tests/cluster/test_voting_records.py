@@ -189,6 +189,11 @@ class VotingRecordTest(ClusterTestCase):
         self.assertIn(f"at height {height}, where producer-0 has header {own_block['header_hash']}", finding["message"])
         self.assertTrue((cluster.directory / "data/producer-0/evidence/conflicting-finality").exists())
 
+        self.assertEqual(cluster.run_command("cluster", "recover", declare_loss=True)["generation"]["lock_height"], 0)
+        wait_until("the alert has cleared", lambda: cluster.fetch_node_status("producer-0")["conflict_height"] == 0)
+        self.assert_payment_applies(cluster)
+        self.assert_audit_passes(cluster)
+
     def test_rollback_of_every_disk_reverts_no_payment(self):
         cluster = self.workspace.start_cluster(validators=4)
         balances = self.lose_payment_in_rollback(cluster)

@@ -3,6 +3,7 @@
 #include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
 #include "governance/recovery_review.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -209,6 +210,13 @@ TEST_F(RecoveryDraftTest, RecoveryWithWitnessesStartsNoGeneration) {
   EXPECT_EQ(parse_edited_draft([](auto& draft, auto&) { draft.generation.emplace(); }), "recovery_invalid");
 }
 
+TEST_F(RecoveryDraftTest, DeclaredLossStartsAGenerationAboveTheGenesis) {
+  choices.declares_loss = true;
+  EXPECT_EQ(create_draft().value().generation.value().start.generation,
+            (Generation{derive_view_floor(wall_time_ms), 0, hash_header(chain.get_context().genesis_header)}));
+  EXPECT_EQ(parse_edited_draft([](auto&, auto&) {}), "ok");
+}
+
 TEST_F(GenerationDraftTest, GenerationNamesTheViewFloorAndTheHighestFinalBlock) {
   EXPECT_EQ(get_start().generation, (Generation{derive_view_floor(wall_time_ms), 5, final_block.header_hash}));
   EXPECT_EQ(get_start().kept_tip, lock);
@@ -305,6 +313,14 @@ TEST_F(GenerationDraftTest, DefaultPlaceholderCountGrowsWithTheLedgerAndTheAgeOf
   EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000 + 5'000'000);
   get_inventory(1).account_count = UINT32_MAX;
   EXPECT_EQ(get_start().placeholder_count, placeholder_count_max);
+}
+
+TEST_F(GenerationDraftTest, SecondRestoreOfAnOldBackupSkipsMoreIdsThanTheFirst) {
+  get_inventory(0).final_timestamp_ms = wall_time_ms - (uint64_t{48} * 3'600'000);
+  const uint32_t first_count = get_start().placeholder_count;
+  get_inventory(0).final_timestamp_ms -= 3'600'000;
+  const uint32_t second_count = get_start().placeholder_count;
+  expect_known_failure("the default placeholder count stops growing", [&] { EXPECT_GT(second_count, first_count); });
 }
 
 TEST_F(GenerationDraftTest, RecoveryWithWitnessesDeclaresTheLossOfAPendingGeneration) {

@@ -35,6 +35,7 @@ struct RecoveryOptions {
   std::optional<View> view_floor;
   std::optional<uint32_t> placeholder_count;
   std::string kept_ordering_id;
+  bool declares_loss = false;
   uint32_t survey_seconds = 20;
   uint32_t timeout_seconds = 120;
 };
@@ -103,7 +104,7 @@ Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const Recove
   PROOFLEDGER_RETURN_IF_ERROR(certificates);
   const auto tips = fetch_stored_tips(options, session.genesis->chain_id);
   PROOFLEDGER_RETURN_IF_ERROR(tips);
-  GenerationChoices choices{.placeholder_count = options.placeholder_count};
+  GenerationChoices choices{.placeholder_count = options.placeholder_count, .declares_loss = options.declares_loss};
   if (!options.kept_ordering_id.empty()) {
     const auto ordering_id = parse_fixed_hex<Hash>(options.kept_ordering_id);
     if (!ordering_id) return make_error("usage_invalid", "--keep-block: {}", ordering_id.error().message);
@@ -287,6 +288,8 @@ struct CommandBuilder {
         .add_option("--keep-block", options->kept_ordering_id,
                     "Ordering id of the last stored block to keep (default: the newest)")
         ->type_name("HEX");
+    command.add_flag("--declare-loss", options->declares_loss,
+                     "Start a generation in any case, as after a rollback of every disk");
     add_list_option(command, "--status-urls", options->status_urls, "URL",
                     "URLs of nodes whose final blocks the recovery must keep (default: the cluster's)")
         ->delimiter(',');

@@ -52,7 +52,8 @@ Status verify_generation(const RecoveryDraft& draft) {
   const std::optional<GenerationStart> start = draft.generation ? std::optional(draft.generation->start) : std::nullopt;
   const auto expected = derive_generation_start(
       draft.get_reported(),
-      start ? GenerationChoices{std::min(start->placeholder_count, placeholder_count_max), start->kept_tip.ordering_id}
+      start ? GenerationChoices{std::min(start->placeholder_count, placeholder_count_max), start->kept_tip.ordering_id,
+                                /*declares_loss=*/start->generation.lock_height == 0}
             : GenerationChoices());
   PROOFLEDGER_RETURN_IF_ERROR(expected);
   if (start != *expected) {

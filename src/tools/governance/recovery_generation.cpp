@@ -88,7 +88,7 @@ uint32_t derive_placeholder_count(const ReportedRecovery& reported) {
   const uint64_t time_ms = reported.recovery.view_floor * milliseconds_per_view;
   const uint64_t age_count = (time_ms - std::min(time_ms, final_time_ms)) / milliseconds_per_placeholder;
   const uint64_t count = placeholder_count_min + (account_count / accounts_per_placeholder) +
-                         std::min(age_count, age_placeholder_count_max);
+                         std::min(age_count, std::max(age_placeholder_count_max, account_count));
   return static_cast<uint32_t>(std::min<uint64_t>(count, placeholder_count_max));
 }
 
@@ -146,21 +146,19 @@ bool are_witnesses_missing(const ReportedRecovery& reported) {
          reported.chain.is_quorum(reported.chain.total_stake - sum_witness_stake(reported));
 }
 
-bool is_generation_pending(const ReportedRecovery& reported) {
-  return !list_pending_starts(reported).empty();
-}
-
 Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRecovery& reported,
                                                                const GenerationChoices& choices) {
-  if (!are_witnesses_missing(reported) && !is_generation_pending(reported)) return std::nullopt;
+  const std::vector<GenerationStart> pending_starts = list_pending_starts(reported);
+  if (!choices.declares_loss && !are_witnesses_missing(reported) && pending_starts.empty()) return std::nullopt;
   const Result<BlockKey> kept_tip = select_kept_tip(reported, choices.kept_ordering_id);
   PROOFLEDGER_RETURN_IF_ERROR(kept_tip);
-  const BlockReference final_block = find_highest_final_block(reported);
+  const BlockReference final_block =
+      choices.declares_loss ? make_reference(reported.chain.genesis_header) : find_highest_final_block(reported);
   GenerationStart start{.generation = {.lock_height = final_block.height, .lock_header_hash = final_block.header_hash},
                         .placeholder_count = derive_placeholder_count(reported),
                         .kept_tip = *kept_tip};
   // This start replaces the pending ones, so it must declare their losses too.
-  for (const GenerationStart& pending : list_pending_starts(reported)) {
+  for (const GenerationStart& pending : pending_starts) {
     if (pending.generation.lock_height < start.generation.lock_height) start.generation = pending.generation;
     start.placeholder_count = std::max(start.placeholder_count, pending.placeholder_count);
   }

@@ -21,6 +21,8 @@ struct GenerationChoices {
   std::optional<uint32_t> placeholder_count;
   /// Of the recovery's locked block, or of a stored block above it.
   std::optional<Hash> kept_ordering_id;
+  /// Blocks of any height may be lost whatever the reports show, as after a rollback of every disk.
+  bool declares_loss = false;
 };
 
 /// Stored blocks that lead from the recovery's locked block, or from another chain, to `tip`.
@@ -36,10 +38,8 @@ struct StoredChain {
 uint64_t sum_witness_stake(const ReportedRecovery& reported);
 /// Returns true if the recovery names a process, and the reports do not prove that its lock covers every final block.
 bool are_witnesses_missing(const ReportedRecovery& reported);
-/// Returns true if the holders still await the generation of an earlier recovery.
-bool is_generation_pending(const ReportedRecovery& reported);
 
-/// Returns nothing unless one of the last two functions returns true.
+/// Returns nothing unless witnesses are missing, an earlier generation is pending, or choices.declares_loss is set.
 Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRecovery& reported,
                                                                const GenerationChoices& choices);
 

@@ -19,7 +19,7 @@ MUTATIONS = [
     Mutation("recovery-precedes-its-generation", "src/tools/governance/recovery_client.cpp",
              "(has_waited && has_release_quorum(membership, holder_indexes))", "has_waited",
              [make_scenario("GenerationScenarioTest.ValidatorsGetNoRecoveryBeforeAReleaseQuorumHasSyncedTheStart")]),
-    Mutation("second-recovery-omits-the-generation", DRAFT, " && !is_generation_pending(reported)", "",
+    Mutation("second-recovery-omits-the-generation", DRAFT, " && pending_starts.empty()", "",
              [Test("governance_tests",
                    "GenerationDraftTest.RecoveryWithWitnessesDeclaresTheLossOfAPendingGeneration")]),
     Mutation("generation-names-an-unfinalized-lock", DRAFT, "certificate.is_finalizing() && ", "",
