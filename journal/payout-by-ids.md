@@ -21,7 +21,7 @@ read must be ignored by name. The log, three caches, names, similarity checks an
 | Both decimal conventions | One pass tallies both; a second converts only if the comma wins | Choosing for each amount accepted `12.50` beside `12,50`, and needed an option for `1,250`. |
 | Text that is not UTF-8 | `--encoding`, needed only if such text is read | Assuming Windows-1252 would sign a wrong reference for a Cyrillic file. |
 | Extra columns of legs and balance files | Refused | `--ignore-column` without a total reads the unquoted `1,250` as 1. |
-| Titles of legs and balance files | Ignored, unless they have another ISO code | Refusing all titles rejects ordinary sheets; the word lists were the largest source of both wrong refusals and misses. A scale such as "in cents" is now missed there. |
+| Titles of legs and balance files | Refused, because no control value would expose a unit | Word lists were the largest source of both wrong refusals and misses. Ignoring titles without another ISO code was built first, and paid a leg under `Amounts in cents` a hundredfold. |
 
 **Wrong guesses.** libcsv's lenient mode, which is needed for a title such as `Payroll "A"`, also disables its check of an unterminated last field; a truncated
 file was accepted until the parser switched to strict mode for the last call. The check for line breaks in files without control values first ran on trimmed fields, so a

@@ -123,9 +123,9 @@ class CurrencyTest(CurrencyCase):
                 self.assert_error(self.run_command("transfer", legs=legs, expected_exit_code=1), code)
         self.assertEqual(self.get_balance(50), "1000000.00")
 
-    def test_legs_have_the_unit_of_their_title(self):
+    def test_legs_with_a_title_are_refused(self):
         legs = self.get_path("titled.csv")
-        for title, exit_code in (("Amounts in PHP", 1), ("Amounts in USD", 0)):
+        for title, exit_code in (("Amounts in PHP", 1), ("", 0)):
             legs.write_text(f"{title}\nsender,recipient,amount\n52,53,100\n")
             self.run_command("transfer", legs=legs, expected_exit_code=exit_code)
         self.assertEqual(self.get_balance(53), "1000100.00")

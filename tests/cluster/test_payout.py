@@ -5,7 +5,6 @@ import pty
 import subprocess
 
 from harness import BIN_DIRECTORY, DEFAULT_BALANCE, ClusterTestCase, Command, format_options, run_command
-from known_failure import expect_known_failure
 from payout_case import PayoutTestCase, Row, issue_token, make_rows, read_csv, start_payout, write_rows
 
 ADDRESS = "pl-0000000002-0055"
@@ -162,9 +161,8 @@ class PayoutTest(PayoutTestCase):
     def test_legs_with_a_scale_in_their_title_are_refused(self):
         legs = self.get_path("legs.csv")
         legs.write_text(f"Amounts in cents\nsender,recipient,amount\n{self.sender},1,100\n")
-        result = self.cluster.start_command("transfer", legs=legs).wait_for_result()
-        with expect_known_failure("a legs file has no declared total that would expose its scale"):
-            self.assertFalse(result["ok"])
+        self.assert_error(self.cluster.run_command("transfer", legs=legs, expected_exit_code=1), "csv_invalid", "line 1")
+        self.assert_paid_exactly([])
 
     def test_subtotal_with_an_id_and_a_recipient_is_not_paid(self):
         rows = [Row("INV-1", 1, 100), Row("INV-2", 1, 50), Row("Totalt", 1, 150)]

@@ -271,11 +271,11 @@ TEST_F(PayoutFileTest, ResultsNameTheRowsOfOneSender) {
 }
 
 TEST_F(PayoutFileTest, LegsHaveOneDecimalSeparatorAndNoOtherColumn) {
-  EXPECT_EQ(read_legs("Quote 7\nSender;Recipient;Amount;Currency\n1;2;1.234;usd\n2;3;0,5\n"), "123400;50;");
+  EXPECT_EQ(read_legs("sep=;\nSender;Recipient;Amount;Currency\n1;2;1.234;usd\n2;3;0,5\n"), "123400;50;");
   EXPECT_THAT(read_legs("sender;recipient;amount\n1;2;1.234\n"), HasSubstr("line 2: amount \"1.234\" is ambiguous"));
   EXPECT_THAT(read_legs("sender;recipient;amount\n1;2;1.5\n2;3;1,5\n"), HasSubstr("line 3: amount \"1,5\""));
-  EXPECT_EQ(read_legs("For all staff, in USD\nsender,recipient,amount\n1,2,1\n"), "100;");
-  EXPECT_THAT(read_legs("Amounts (PHP)\nsender,recipient,amount\n1,2,1\n"), HasSubstr("line 1: the title names"));
+  EXPECT_THAT(read_legs("In cents\nsender,recipient,amount\n1,2,1\n"), HasSubstr("line 1: the row is above"));
+  EXPECT_THAT(read_legs("Amounts (PHP)\nsender,recipient,amount\n1,2,1\n"), HasSubstr("line 1: the row is above"));
   EXPECT_THAT(read_legs("sender,recipient,amount,note\n1,2,1,250\n"), HasSubstr("unknown columns \"note\""));
   EXPECT_THAT(read_legs("1,2,3\nsender,recipient,amount\n1,2,1\n"), HasSubstr("line 1: the row is above the header"));
   EXPECT_THAT(read_legs("sender,recipient,amount,currency\n1,,1\n1,2,0\n1,2,12,50\n"),

@@ -7,13 +7,11 @@
 
 #include "csv/record_parser.hpp"
 #include "csv/text_stream.hpp"
-#include "csv/title_check.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr std::string_view delimiters = ",;\t|";
-constexpr std::string_view digits = "0123456789";
 
 auto match_name(std::string_view name) {
   return [name](const std::string& field) { return is_same_column(field, name); };
@@ -62,6 +60,11 @@ Result<char> find_delimiter(std::string_view first_block, const CsvFormat& forma
   return make_error("csv_invalid", "the file has a header for each of the delimiters {:?}", header_delimiters);
 }
 
+/// Returns true for the line "sep=" and the delimiter, which tells Excel how to split the file.
+bool is_delimiter_declaration(const CsvFields& fields) {
+  return fields.front() == "sep=" && std::all_of(fields.begin() + 1, fields.end(), std::mem_fn(&std::string::empty));
+}
+
 /// Classifies the records, and selects the fields of each row.
 class TableReader {
  public:
@@ -74,7 +77,12 @@ class TableReader {
   Status handle_record(const CsvFields& fields, uint64_t line_number, bool is_multiline) {
     const CsvRecordKind kind = classify_record(fields);
     if (on_record_) on_record_({kind, line_number, delimiter_, fields});
-    if (kind == CsvRecordKind::title && !format_.controlled_key_index) titles_.emplace_back(line_number, fields);
+    if (kind == CsvRecordKind::title && !format_.controlled_key_index && !is_delimiter_declaration(fields)) {
+      errors_.add_error(
+          line_number,
+          {"csv_invalid",
+           "the row is above the header, where it could be a misplaced row or state a unit; delete or move it"});
+    }
     if (kind == CsvRecordKind::header) return handle_header(fields);
     if (kind != CsvRecordKind::row) return {};
     if (row_count_++ == format_.row_count_max)
@@ -127,7 +135,6 @@ class TableReader {
       }
     }
     selected_fields_.resize(field_indexes_.size());
-    check_titles();
     return format_.ignores_all_other_columns ? Status() : check_other_columns();
   }
 
@@ -140,19 +147,6 @@ class TableReader {
     if (names.empty()) return {};
     return make_error("column_unknown", "unknown columns {} may change the meaning of a row; {}", quote_names(names),
                       format_.ignored ? "give --ignore-column NAME for each that does not" : "remove them");
-  }
-
-  /// Without control values, nothing else would expose a row that a sort has moved above the header.
-  void check_titles() {
-    for (const auto& [line_number, fields] : titles_) {
-      const std::string_view first_field = get_field(fields, 0);
-      bool is_row = first_field.starts_with("pl-") || first_field.find_first_not_of(digits) == std::string_view::npos;
-      for (size_t index = 0; index < format_.required.size(); ++index)
-        is_row = is_row && get_field(fields, index).find_first_of(digits) != std::string_view::npos;
-      if (is_row) errors_.add_error(line_number, {"csv_invalid", "the row is above the header, but has its numbers"});
-      const Status status = format_.currency_codes.empty() ? Status() : check_title(fields, format_.currency_codes);
-      if (!status) errors_.add_error(line_number, status.error());
-    }
   }
 
   Status check_row(const CsvFields& fields, bool is_multiline) const {
@@ -175,8 +169,6 @@ class TableReader {
   RowErrors& errors_;
   const CsvRowHandler& on_row_;
   const CsvRecordHandler& on_record_;
-  /// With their line numbers.
-  std::vector<std::pair<uint64_t, CsvFields>> titles_;
   /// Empty until it is found.
   CsvFields header_;
   bool ignores_unnamed_columns_ = false;

@@ -21,11 +21,10 @@ struct CsvFormat {
   /// columns. Unset if the command has no --ignore-column.
   std::optional<CsvFields> ignored;
   bool ignores_all_other_columns = false;
-  /// Set if the caller compares the rows with a declared count and total, which expose a lost row. A record in which
-  /// this required column is empty is then no row, and a field may have line breaks.
+  /// Set if the caller compares the rows with a declared count and total, which expose a lost row or
+  /// another unit. A record in which this required column is empty is then no row, a field may have line breaks, and
+  /// the file may have titles.
   std::optional<size_t> controlled_key_index;
-  /// If not empty, titles must pass check_title().
-  CsvFields currency_codes;
   /// An iconv name, for a file without a byte order mark. Empty for UTF-8.
   std::string encoding;
   uint64_t row_count_max = UINT64_MAX;

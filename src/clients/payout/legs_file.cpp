@@ -2,7 +2,6 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "csv/title_check.hpp"
 #include "payout/payout_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
@@ -23,11 +22,7 @@ Result<LegsFile> read_legs_file(RowErrors& errors) {
                          boost::to_upper_copy(std::string(row.fields[3]), std::locale::classic())});
     return {};
   };
-  const auto add_title = [&](const CsvRecord& record) {
-    if (record.kind == CsvRecordKind::title)
-      file.titles[record.line_number].assign(record.fields.begin(), record.fields.end());
-  };
-  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(format, errors, add_row, add_title));
+  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(format, errors, add_row));
   if (!file.rows.empty()) return file;
   PROOFLEDGER_RETURN_IF_ERROR(errors.get_status());
   return make_error("csv_invalid", "{} has no row below its header", errors.get_path().string());
@@ -36,20 +31,15 @@ Result<LegsFile> read_legs_file(RowErrors& errors) {
 Result<std::vector<Leg>> convert_legs(RowErrors& errors, const LegsFile& file, char decimal_separator,
                                       const std::function<Result<Currency>(const LegRow&)>& find_currency) {
   std::vector<std::pair<const LegRow*, Currency>> rows;
-  CsvFields codes;
   DecimalSurvey survey;
   for (const LegRow& row : file.rows) {
     const Status status = find_currency(row).and_then([&](const Currency& currency) {
       const AmountParser parser(currency);
       rows.emplace_back(&row, currency);
-      if (std::ranges::count(codes, get_currency_code(currency)) == 0) codes.emplace_back(get_currency_code(currency));
       survey.add_amount(parser, row.amount, row.line_number);
       return parser.check_currency(row.currency);
     });
     if (!status) errors.add_error(row.line_number, status.error());
-  }
-  for (const auto& [line_number, title] : file.titles) {
-    if (const Status status = check_title(title, codes); !status) errors.add_error(line_number, status.error());
   }
   const Result<char> separator = decimal_separator != 0 ? decimal_separator : survey.choose_separator(std::nullopt);
   std::vector<Leg> legs;

@@ -20,8 +20,6 @@ struct LegRow {
 };
 
 struct LegsFile {
-  /// By line number.
-  std::map<uint64_t, std::vector<std::string>> titles;
   std::vector<LegRow> rows;
 };
 

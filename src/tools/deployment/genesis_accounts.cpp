@@ -108,8 +108,7 @@ Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path,
     supply += *balance;
     return {};
   };
-  CsvFormat format{.required = {"wallet", "balance"}, .optional = {"currency"}};
-  if (!currency_code.empty()) format.currency_codes = {currency_code};
+  const CsvFormat format{.required = {"wallet", "balance"}, .optional = {"currency"}};
   PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, format, add_row, errors));
 
   const uint32_t implied_count = std::max(default_wallet_count, static_cast<uint32_t>(balances.size()));

@@ -70,9 +70,7 @@ Status read_accounts(const GenesisParts& parts,
     if (chunk.size() == chunk_account_count) std::ignore = flush_chunk();
     return {};
   };
-  CsvFormat format{.required = {"wallet", "public_key", "balance"}, .optional = {"currency", "registrar"}};
-  for (const Currency& currency : parts.currencies)
-    format.currency_codes.emplace_back(currency.code.begin(), currency.code.end());
+  const CsvFormat format{.required = {"wallet", "public_key", "balance"}, .optional = {"currency", "registrar"}};
   const Status summary = read_csv_file(parts.accounts_file, format, add_row, parts.account_errors);
   PROOFLEDGER_RETURN_IF_ERROR(chunk_status);
   PROOFLEDGER_RETURN_IF_ERROR(summary);
