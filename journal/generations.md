@@ -82,6 +82,9 @@ That is with 4 holders, 4 validators and 100 wallets, on 32 cores at a load aver
 
 The newest timestamp wins, not the greatest height: a fork is abandoned before its replacement is ordered, and can be longer.
 
+With 300,000 transfers in 1,195 uncertified blocks on one of five restored holders, `cluster recover` took 13 s and one view, and every balance was as before the
+restore. That was one run, at a load average of 76 on 32 cores. A holder lists at most 16,000 blocks, because the block tree links no longer tail.
+
 ## Limits that remain
 
 **Blocks on no reachable disk.** See [that argument](recovery-without-witnesses.md). The loss is now declared.

@@ -9,7 +9,8 @@ from restore_case import RestoreTestCase, read_finality, report_conflict
 
 class GenerationTest(RestoreTestCase):
     def setUp(self):
-        self.cluster = self.workspace.start_cluster(validators=4, provers=1, wallets=100)
+        self.cluster = self.workspace.start_cluster(validators=4, provers=1, wallets=100, set=[
+            "producer.snapshot_interval_transactions=1", "producer.snapshot_sync_transactions_min=1"])
         self.assert_payment_applies(self.cluster)
         self.back_up_holder("producer-0")
 
@@ -78,7 +79,15 @@ class GenerationTest(RestoreTestCase):
 
     def test_generation_survives_restarts_and_reaches_an_erased_holder(self):
         number = self.restore_and_recover(placeholder_count=1000)["generation"]["number"]
-        self.assertEqual(int(self.open_wallet("alice")["wallet"]), 1100)
+        wallet = self.open_wallet("alice")
+        self.assertEqual(int(wallet["wallet"]), 1100)
+
+        def pay_and_check_snapshot():
+            self.assert_payment_applies(self.cluster)
+            paths = (self.get_data_directory("producer-0") / "snapshots").glob("*.snapshot")
+            return any(int(path.stem) >= int(wallet["height"]) for path in paths)
+
+        wait_until("a snapshot has the placeholders", pay_and_check_snapshot)
         self.cluster.stop()
         self.get_data_directory("producer-1").rename(self.get_path("erased"))
         self.cluster.start()

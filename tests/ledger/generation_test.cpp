@@ -125,6 +125,7 @@ TEST(PlaceholderRootTest, EqualsTheRootOfTheWholeTree) {
     const std::vector<uint32_t> indexes =
         leaf_count == 1 ? std::vector{0U} : std::vector{leaf_count / 3, leaf_count - 1};
     std::vector<Hash> known_leaves;
+    known_leaves.reserve(indexes.size());
     for (const uint32_t index : indexes) known_leaves.push_back(leaves[index]);
     const std::vector<Hash> siblings = MerkleTree(leaves).create_multiproof(indexes);
     std::vector<Hash> all_leaves = leaves;
