@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
-PAGE_PATTERNS = ["*.md", "docs/**/*.md", "journal/**/*.md", "sdk/*.md"]
+PAGE_PATTERNS = ["*.md", "docs/**/*.md", "journal/**/*.md", "sdk/*.md", "sdk/store-export/*.md"]
 
 
 def read_without_code_blocks(page: Path) -> str:

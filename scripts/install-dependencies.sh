@@ -63,4 +63,5 @@ install_debian_packages
 if [[ $1 == checker || $1 == test ]]; then
   install_npm_packages checker
   install_npm_packages sdk
+  install_npm_packages sdk/store-export
 fi

@@ -2,7 +2,7 @@ import eslint from "@eslint/js";
 import typescriptEslint from "typescript-eslint";
 
 export default typescriptEslint.config(
-  { ignores: ["dist", "dist-mutation", "eslint.config.js"] },
+  { ignores: ["**/dist", "dist-mutation", "eslint.config.js"] },
   eslint.configs.recommended,
   typescriptEslint.configs.strictTypeChecked,
   {

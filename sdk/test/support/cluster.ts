@@ -50,6 +50,7 @@ export interface TransactionRow {
   id?: string;
   operation: Operation;
   isFormat1?: boolean;
+  expiryHeight?: string;
 }
 
 export function createTemporaryDirectory(): string {
@@ -210,19 +211,21 @@ export class Cluster {
     const signer = await readDevelopmentKey(this.walletSeedPath, sender);
     const client = this.createClient();
     const generation = (await client.getRegistry()).generations.at(-1)?.number ?? "0";
-    const transactions = rows.map(async ({ nonce, idempotencyKey, id, operation, isFormat1 }) => {
-      const paymentId = idempotencyKey === undefined ? id : derivePaymentId(client.chainId, sender, idempotencyKey);
-      const transaction: UnsignedTransaction = {
-        ...(isFormat1 !== true && { format: 2, generation }),
-        sender,
-        ...(paymentId === undefined ? { nonce: String(nonce) } : { payment: { id: paymentId, attempt: 0 } }),
-        expiry_height: "1000000",
-        operation,
-        public_key: Buffer.from(signer.publicKey).toString("hex"),
-      };
-      const signature = await signer.sign(getSigningMessage(client.chainId, transaction), transaction);
-      return { ...transaction, signature: Buffer.from(signature).toString("hex") };
-    });
+    const transactions = rows.map(
+      async ({ nonce, idempotencyKey, id, operation, isFormat1, expiryHeight = "1000000" }) => {
+        const paymentId = idempotencyKey === undefined ? id : derivePaymentId(client.chainId, sender, idempotencyKey);
+        const transaction: UnsignedTransaction = {
+          ...(isFormat1 !== true && { format: 2, generation }),
+          sender,
+          ...(paymentId === undefined ? { nonce: String(nonce) } : { payment: { id: paymentId, attempt: 0 } }),
+          expiry_height: expiryHeight,
+          operation,
+          public_key: Buffer.from(signer.publicKey).toString("hex"),
+        };
+        const signature = await signer.sign(getSigningMessage(client.chainId, transaction), transaction);
+        return { ...transaction, signature: Buffer.from(signature).toString("hex") };
+      },
+    );
     return this.submitTransactions(await Promise.all(transactions));
   }
 

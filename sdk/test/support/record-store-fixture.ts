@@ -1,23 +1,24 @@
 // Usage: record-store-fixture.js OLD_SDK/dist/src/index.js > test/fixtures/store-VERSION.json
 // Prints the store that an older SDK leaves after final, failed and interrupted payments.
 
-import { createRequire } from "node:module";
 import { join, resolve } from "node:path";
 
 import type * as Sdk from "../../src/index.js";
 import { Cluster } from "./cluster.js";
-import { chainIdPlaceholder, createFixtureRequests, fixtureAccount, type StoreFixture } from "./store-fixture.js";
+import {
+  chainIdPlaceholder,
+  createFixtureRequests,
+  fixtureAccount,
+  openDatabase,
+  type StoreFixture,
+} from "./store-fixture.js";
 
 interface StoreSdk extends Pick<typeof Sdk, "Client" | "readDevelopmentKey"> {
   FileStore: new (path: string) => { close(): Promise<void> };
 }
-interface Lmdb {
-  open: (options: object) => { getKeys(): Iterable<string>; get(key: string): string };
-}
 
 const sdkPath = resolve(process.argv[2] ?? "");
 const sdk = (await import(sdkPath)) as StoreSdk;
-const { open } = createRequire(sdkPath)("lmdb") as Lmdb;
 const cluster = new Cluster();
 await cluster.start("--account-mode", "legacy");
 try {
@@ -25,7 +26,12 @@ try {
   const store = new sdk.FileStore(path);
   const client = await sdk.Client.fromGenesisFile(cluster.genesisPath, { urls: cluster.listUrls() });
   const key = await sdk.readDevelopmentKey(cluster.walletSeedPath, fixtureAccount);
-  const fixture: StoreFixture = { entries: {}, finalTransactions: [], delayedTransactions: [] };
+  const fixture: StoreFixture = {
+    chainId: client.chainId,
+    entries: {},
+    finalTransactions: [],
+    delayedTransactions: [],
+  };
   for (const name of ["paid", "failed", "unsent", "delayed", "last"] as const) {
     const sign: Sdk.Signer["sign"] = (message, transaction) => {
       if (name === "delayed") fixture.delayedTransactions.push(transaction);
@@ -37,7 +43,7 @@ try {
     await client.createWallet(options).payBatch(createFixtureRequests(name));
   }
   await store.close();
-  const database = open({ path, encoding: "string" });
+  const database = openDatabase(path);
   for (const entryKey of [...database.getKeys()]) {
     fixture.entries[entryKey.replace(client.chainId, chainIdPlaceholder)] = database.get(entryKey);
   }
