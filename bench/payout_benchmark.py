@@ -12,13 +12,12 @@ import time
 import uuid
 from pathlib import Path
 
-from program import PROGRAM, run_command, run_temporary_cluster
+from program import PROGRAM, format_address, run_command, run_temporary_cluster
 from sample_host import JsonObject
 
 FILE_NUMBERS = itertools.count(1)
 # In minor units.
 ROW_AMOUNT = 5
-CHECKSUM_MODULUS = 9973
 
 
 def write_payout_file(path: Path, row_count: int, options: argparse.Namespace) -> None:
@@ -29,8 +28,7 @@ def write_payout_file(path: Path, row_count: int, options: argparse.Namespace) -
         file.write("id,recipient,amount,reference\n")
         for index in range(row_count):
             key = uuid.uuid4() if options.random_ids else f"INV-{number}-{index}"
-            recipient = random.randrange(options.wallets)
-            address = f"pl-{recipient:010}-{(recipient * 10_000 + 1) % CHECKSUM_MODULUS:04}"
+            address = format_address(random.randrange(options.wallets))
             file.write(f"{key},{address},{ROW_AMOUNT / 100:.2f},INV-{number}-{index}\n")
 
 

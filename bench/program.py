@@ -13,6 +13,11 @@ from sample_host import JsonObject
 
 DEFAULT_BIN_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release/bin"
 PROGRAM = Path(os.environ.get("PROOFLEDGER_BIN_DIRECTORY", DEFAULT_BIN_DIRECTORY)) / "proofledger"
+CHECKSUM_MODULUS = 9973
+
+
+def format_address(account: int) -> str:
+    return f"pl-{account:010}-{(account * 10_000 + 1) % CHECKSUM_MODULUS:04}"
 
 
 def run_command(*arguments: object) -> JsonObject:
