@@ -710,3 +710,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-upgraded-store-misses-transfer](sdk-upgraded-store-misses-transfer.md): An upgraded store paid again what `transfer` had paid
 - [sdk-wallet-invariants](sdk-wallet-invariants.md): The invariants of the SDK's wallet
 - [sdk-workers-livelock](sdk-workers-livelock.md): Many workers of a custom store almost stopped paying
+
+## Recent entries
+
+- [client-chain-guard](client-chain-guard.md): A client uses a connection only after it has shown the client's newest header
+- [client-idempotency-keys](client-idempotency-keys.md): One stateless payer for one key or a million
+- [cursors-after-restores](cursors-after-restores.md): Cursors and completeness after a restore
+- [failed-sync-in-header-store](failed-sync-in-header-store.md): Headers of a failed sync were reported as durable
+- [generations](generations.md): Generations: the interval between a lossy recovery and its declaration
+- [http-last-attempt](http-last-attempt.md): What an HTTP submission of a failed attempt reports
+- [inner-loop](inner-loop.md): Checking only what a change touches
+- [member-findings](member-findings.md): `diagnose` said `healthy` beside four faults of members
+- [outcome-index-ids](outcome-index-ids.md): Attempts in the outcome index
+- [payout-by-ids](payout-by-ids.md): Payouts by ids and control values
+- [sdk-chain-head](sdk-chain-head.md): The SDK follows one verified head
+- [sdk-complete-history](sdk-complete-history.md): Streams and statements of the SDK detect omissions
+- [sdk-stateless-wallet](sdk-stateless-wallet.md): The SDK's wallet keeps no state
