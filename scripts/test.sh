@@ -21,7 +21,7 @@ run_short_history_check() {
     change-stake:validator+kill:leader pause:validator-third erase:follower+restore-old-copy:validator-minority
     remove:validator forge-proof:all-producers pause:holder-majority kill:all-nodes
     drop-tail:leader isolate:follower advance-clock:next-leader erase-in-turn:all-holders erase:validator-third
-    lose-tail:all-holders
+    lose-tail:all-holders restore-and-ignore-generation:all-nodes
   )
   scripts/check-history.sh --seed 1 --seconds 30 --rate 23 --bench-rate 200 --validators 6 --wallets 100 \
     --timeout-seconds 300 --faults "$(IFS=, && echo "${faults[*]}")"

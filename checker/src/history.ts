@@ -53,7 +53,7 @@ export interface Exchange extends HttpResponse {
 
 /** Returns whether the sweep needs no retry. A placeholder account has the status 404. */
 export function isConclusive({ type }: Pick<Request, "type">, status: number): boolean {
-  return status === 200 || status === 410 || (status === 404 && (type === "account" || type === "payment"));
+  return status === 200 || status === 410 || (status === 404 && ["account", "payment", "payments"].includes(type));
 }
 
 /** Written before the transaction is first sent. */

@@ -23,6 +23,7 @@ export interface LocalRunSettings extends Omit<RecorderSettings, "chain" | "wall
   nodeCounts: Record<string, number>;
   seconds: number;
   benchRate: number;
+  benchKeys: string;
   /** The faults begin once a holder has deleted the blocks of other holders' shards. */
   waitsForSharding: boolean;
   fixedEpisodes: PlannedFault[][] | undefined;
@@ -54,23 +55,41 @@ async function waitForSharding({ cluster, writeEvent }: NodeController, timeoutM
   writeEvent({ kind: "assertion", check: "recovery", is_satisfied, description });
 }
 
+/** `bench` stops sending once it detects a lost block, so it starts again after each restore. */
 async function runBench(
-  { cluster, writeEvent }: NodeController,
-  { benchRate, seconds, seed }: LocalRunSettings,
+  controller: NodeController,
+  settings: LocalRunSettings,
   walletCount: number,
   signal: AbortSignal,
 ): Promise<void> {
+  const { cluster, writeEvent, restoreCount } = controller;
+  const { benchRate, benchKeys, seconds, seed } = settings;
   const command = [
     "bench",
     `--rate=${benchRate}`,
+    `--idempotency-keys=${benchKeys}`,
     `--seconds=${seconds}`,
-    `--seed=${seed}`,
+    `--seed=${Number(seed) + restoreCount}`,
     `--wallets=${walletCount}`,
   ];
-  const result = await cluster.runCommand(command, signal);
-  writeEvent(createToolAssertion(command, result));
+  const startMs = getTimeMs();
+  const termination = new AbortController();
+  const terminate = () => {
+    termination.abort();
+  };
+  signal.addEventListener("abort", terminate, { once: true });
+  controller.restoreEvents.once("end", terminate);
+  const result = await cluster.runCommand(command, termination.signal);
   // From the start of its schedule until it exits, `bench` always waits for some transfer.
   const end_ms = getTimeMs();
+  signal.removeEventListener("abort", terminate);
+  if (controller.restoreCount > restoreCount) {
+    const remainingSeconds = Math.floor(seconds - (end_ms - startMs) / 1000);
+    if (remainingSeconds > 0 && !signal.aborted)
+      await runBench(controller, { ...settings, seconds: remainingSeconds }, walletCount, signal);
+    return;
+  }
+  writeEvent(createToolAssertion(command, result));
   const gap_ms = result.output.finality_gap_ms_max;
   if (typeof gap_ms === "number")
     writeEvent({ kind: "reported_gap", start_ms: end_ms - 1000 * seconds, end_ms, gap_ms });
@@ -112,20 +131,20 @@ async function recordWithFaults(
   const benchWalletCount = governor.client.chain.genesis.account_count - RESERVED_WALLET_COUNT;
   const [changeSender, payoutSender] = [benchWalletCount, benchWalletCount + 1];
   const payoutRecipients = [benchWalletCount + 2, benchWalletCount + 3];
+  const controller = new NodeController(cluster, writeEvent);
   const payouts = new PayoutRunner(
-    cluster,
+    controller,
     payoutSender,
     payoutRecipients,
     new Random(`${settings.seed}/payouts`),
     settings.timeoutMs,
   );
   const changeInjector = new ChangeInjector(cluster, governor, changeSender, writeEvent);
-  const controller = new NodeController(cluster, writeEvent);
   const injector = new FaultInjector(controller, recording, changeInjector, settings.timeoutMs);
   const runFaults = async () => {
     let haveFaultsEnded = false;
     const bench = runBench(controller, settings, benchWalletCount, signal);
-    const load = Promise.all([bench, payouts.run(() => haveFaultsEnded, writeEvent, signal)]);
+    const load = Promise.all([bench, payouts.run(() => haveFaultsEnded, signal)]);
     if (settings.waitsForSharding) await waitForSharding(controller, settings.timeoutMs);
     await injectFaults(injector, settings);
     haveFaultsEnded = true;

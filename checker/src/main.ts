@@ -40,6 +40,7 @@ const RUN_OPTIONS = {
   ...RECORDER_OPTIONS,
   ...THREAD_OPTIONS,
   "bench-rate": ["1000", "Background transfers a second"],
+  "bench-keys": ["none", "Idempotency keys of those transfers, as for bench; others need --account-mode ids"],
   producers: ["4", "Producer count"],
   archives: ["0", "Archive count"],
   provers: ["2", "Prover count"],
@@ -139,6 +140,7 @@ async function runRunCommand(args: string[]): Promise<boolean> {
     ...getRecorderSettings(options),
     program: options.getString("program"),
     benchRate: options.getInteger("bench-rate"),
+    benchKeys: options.getString("bench-keys"),
     waitsForSharding: nodeSettings.some((setting) => /^producer\.unsharded_block_count=[1-9]/.test(setting)),
     fixedEpisodes: options.getString("faults") ? parseEpisodes(options.getString("faults")) : undefined,
     nodeCounts: {

@@ -136,11 +136,13 @@ export async function checkHistory(chain: Chain, events: HistoryEvent[], setting
   const observations = observeBranch(Infinity);
   const branches = listRestores(events).map((restore) => ({ restore, observations: observeBranch(restore.time_ms) }));
   const validKeys = new Set<string>();
-  for (const branch of [{ observations }, ...branches])
-    await checkSignatures(branch.observations, validKeys, threadCount);
+  // Its threads run beside the other checks.
+  const signatureCheck = checkSignatures(observations, validKeys, threadCount);
   const checks = Object.entries(createChecks(observations, branches));
   const verdicts = Object.fromEntries(checks.map(([name, runCheck]) => [name, runCheck()])) as Report["verdicts"];
+  await signatureCheck;
   for (const branch of branches) {
+    await checkSignatures(branch.observations, validKeys, threadCount);
     const branchChecks = createChecks(branch.observations, []);
     for (const name of BRANCH_CHECKS)
       verdicts[name].addViolations(branchChecks[name](), `before the restore at ${branch.restore.time_ms}: `);

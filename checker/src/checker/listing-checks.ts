@@ -47,10 +47,18 @@ export function isOnStatement(entry: Entry, accountId: number): boolean {
   return sender === accountId || isCosigner || (outcome === "applied" && isAffected);
 }
 
-/** An entry before the account's opening may name it as a cosigner, and is not on its statement. */
-function listAccountEntries(entries: Entry[], accountId: number): Entry[] {
-  const openingIndex = entries.findIndex((entry) => accountId !== 0 && entry.opened_account === accountId);
-  return entries.filter((entry, index) => index >= openingIndex && isOnStatement(entry, accountId));
+/** Returns a function that gives an account's `entries`. One before its opening may name it as a cosigner, and is omitted. */
+function createAccountFilter(entries: Entry[]): (accountId: number) => Entry[] {
+  const entriesByAccount = new Map<number, Entry[]>();
+  const selectEntries = (accountId: number) => {
+    const openingIndex = entries.findIndex((entry) => accountId !== 0 && entry.opened_account === accountId);
+    return entries.filter((entry, index) => index >= openingIndex && isOnStatement(entry, accountId));
+  };
+  return (accountId) => {
+    const selected = entriesByAccount.get(accountId) ?? selectEntries(accountId);
+    entriesByAccount.set(accountId, selected);
+    return selected;
+  };
 }
 
 function computeChange(entry: Entry, accountId: number): bigint {
@@ -115,7 +123,7 @@ function checkStatementRange(
 }
 
 export function checkStatements(observations: Observations, verdict: Verdict): void {
-  const provenEntries = listProvenEntries(observations);
+  const listAccountEntries = createAccountFilter(listProvenEntries(observations));
   const completeHeight = findCompleteHeight(observations);
   for (const exchange of observations.exchanges) {
     const { request } = exchange;
@@ -124,7 +132,7 @@ export function checkStatements(observations: Observations, verdict: Verdict): v
     const expectEqual = createComparer(exchange, verdict);
     checkStatementRange(observations, request, statement, expectEqual);
     let balance = 0n;
-    const rows = listAccountEntries(provenEntries, request.account_id)
+    const rows = listAccountEntries(request.account_id)
       .filter((entry) => entry.height <= statement.to_height)
       .map((entry) => {
         const change = computeChange(entry, request.account_id);
@@ -181,6 +189,7 @@ function checkOutcomeRoots(observations: Observations, entries: Entry[], verdict
 
 export function checkStream(observations: Observations, verdict: Verdict): void {
   const provenEntries = listProvenEntries(observations);
+  const listAccountEntries = createAccountFilter(provenEntries);
   const completeHeight = findCompleteHeight(observations);
   const listedEntries: Entry[] = [];
   for (const exchange of observations.exchanges) {
@@ -194,7 +203,7 @@ export function checkStream(observations: Observations, verdict: Verdict): void 
       expectEqual(nextCursor.height > page.finalized_height, true, "an empty page being the last");
     listedEntries.push(...page.outcomes);
     const { account_id: accountId } = request;
-    const proven = (accountId === undefined ? provenEntries : listAccountEntries(provenEntries, accountId)).filter(
+    const proven = (accountId === undefined ? provenEntries : listAccountEntries(accountId)).filter(
       (entry) => comparePositions(cursor, entry) <= 0 && comparePositions(entry, nextCursor) < 0,
     );
     const listed = page.outcomes.map(describeEntry);

@@ -128,8 +128,12 @@ export function verifyAccountProof(epochs: Epoch[], accountProof: AccountReport[
   return verifyAccountPath(epochs, accountProof, hashAccount(accountProof.proof.account));
 }
 
-/** Returns the header at which the statuses are proven. */
+const headersByIdProof = new WeakMap<FinalIdProof, Header>();
+
+/** Returns the header at which the statuses are proven. A proof that several rows share is verified once. */
 export function verifyIdProof(epochs: Epoch[], idProof: FinalIdProof): Header {
+  const knownHeader = headersByIdProof.get(idProof);
+  if (knownHeader) return knownHeader;
   const { statuses, base_hash, sections, account, id_trie } = idProof.proof;
   // Without the account, the leaf of an account with sections could pass as the base hash of one without.
   requireEqual(account !== undefined, sections.length === 0, "the presence of the id proof's account");
@@ -143,7 +147,9 @@ export function verifyIdProof(epochs: Epoch[], idProof: FinalIdProof): Header {
     if (state === "failed")
       requireEqual(trie.getState({ id, attempt: attempt + 1 }), "unused", `the state after the last attempt of ${id}`);
   }
-  return verifyAccountPath(epochs, idProof, hashAccountLeaf(base_hash, sections));
+  const header = verifyAccountPath(epochs, idProof, hashAccountLeaf(base_hash, sections));
+  headersByIdProof.set(idProof, header);
+  return header;
 }
 
 /** Returns the header at which the registry is proven. */

@@ -2,6 +2,7 @@
 import { join } from "node:path";
 import type { Recording } from "../recorder/recorder.js";
 import { retryCursors } from "../recorder/readers.js";
+import type { StreamRequest } from "../recorder/recording-client.js";
 import type { Random } from "../support/random.js";
 import { getTimeMs, logProgress, sleep } from "../support/time.js";
 import type { ChangeInjector } from "./change-injector.js";
@@ -11,6 +12,7 @@ import type { SequenceContext } from "./sequences.js";
 /** By action: what one producer does from before the backups until after the recovery. */
 export const RESTORE_MISBEHAVIORS = {
   "restore-cluster": undefined,
+  "restore-cluster-twice": undefined,
   "restore-and-ignore-generation": "ignore-generation",
   "restore-and-equivocate": "equivocate",
   "restore-and-withhold-data": "withhold-data",
@@ -30,56 +32,84 @@ const MISBEHAVIOR_DURATION_MAX_MS = 15_000;
 /** It exceeds the openings of an episode, and lets the sweep still prove every account. */
 const PLACEHOLDER_COUNT = 300;
 
-export async function restoreCluster(
-  { controller, action, name, selectNodes, durationMs }: SequenceContext & { action: RestoreAction },
-  changeInjector: ChangeInjector,
-  recording: Recording,
-  random: Random,
-): Promise<void> {
-  const { cluster, writeEvent } = controller;
-  const { client } = recording.governor;
-  const getBackupDirectory = (node: string) => join(cluster.directory, "..", `backup-${node}`);
-  const [holders, validators, allNodes] = [
-    selectNodes("all-holders"),
-    selectNodes("all-validators"),
-    selectNodes("all-nodes"),
-  ];
-  const backedUp = [...holders, ...validators.filter(() => random.drawBoolean(50))];
-  const misbehavior = RESTORE_MISBEHAVIORS[action];
-  const liars = misbehavior ? selectNodes("next-leader") : [];
-  const faultOptions = ["--fault", misbehavior ?? ""];
-  const startMs = getTimeMs();
-  await controller.restartNodes(liars, faultOptions);
-  for (const liar of liars) {
-    logProgress(`  ${liar} lies`);
-    await controller.waitUntilReady(liar, MISBEHAVIOR_DURATION_MAX_MS);
-    await controller.restartNodes(selectNodes("leader"));
+export class ClusterRestorer {
+  private readonly liars: string[];
+  private readonly faultOptions: string[];
+  private readonly backedUpNames: string[];
+
+  constructor(
+    private readonly context: SequenceContext & { action: RestoreAction },
+    private readonly changeInjector: ChangeInjector,
+    private readonly recording: Recording,
+    private readonly random: Random,
+  ) {
+    const { action, selectNodes } = context;
+    const misbehavior = RESTORE_MISBEHAVIORS[action];
+    this.liars = misbehavior ? selectNodes("next-leader") : [];
+    this.faultOptions = ["--fault", misbehavior ?? ""];
+    this.backedUpNames = [
+      ...selectNodes("all-holders"),
+      ...selectNodes("all-validators").filter(() => random.drawBoolean(50)),
+    ];
   }
 
-  const backupStartMs = getTimeMs();
-  await Promise.all(
-    backedUp.map(async (node) => {
-      await Promise.all([sleep(random.drawInteger(0, BACKUP_DELAY_MAX_MS)), removeDirectory(getBackupDirectory(node))]);
-      writeEvent(await cluster.runTool(["backup", "--node", node, "--output", getBackupDirectory(node)]));
-    }),
-  );
-  await Promise.all([sleep(durationMs), recording.openSpareWallet()]);
-  await cluster.signalNodes(allNodes, "SIGKILL");
-  writeEvent({ kind: "cluster_restore", backup_start_ms: backupStartMs, time_ms: getTimeMs() });
-  controller.beginDataLoss(holders);
-  await Promise.all([...holders, ...validators].map((node) => removeDirectory(cluster.getNode(node).data_directory)));
-  for (const node of backedUp) writeEvent(await cluster.runTool(["restore", getBackupDirectory(node), "--node", node]));
-  const cursors = client.forgetAnswersSince(backupStartMs);
+  async run(): Promise<void> {
+    const { controller, action, name, selectNodes } = this.context;
+    const startMs = getTimeMs();
+    for (const liar of this.liars) {
+      logProgress(`  ${liar} lies`);
+      await controller.restartNodes([liar], this.faultOptions);
+      await controller.waitUntilReady(liar, MISBEHAVIOR_DURATION_MAX_MS);
+      await controller.restartNodes(selectNodes("leader"));
+    }
+    const backupStartMs = getTimeMs();
+    // A validator's backup with a final block that no holder's has would halt the chain, so those come first.
+    for (const role of ["validator", "producer"])
+      await Promise.all(
+        this.backedUpNames.filter((node) => node.startsWith(role)).map((node) => this.backUpNode(node)),
+      );
+    // The default count must also cover the wallets that are opened between two restores.
+    const countOptions = action === "restore-cluster-twice" ? [] : [`--placeholder-count=${PLACEHOLDER_COUNT}`];
+    const options = [...countOptions, ...(this.liars.length > 0 ? ["--accept=blocks_conflict"] : [])];
+    for (let count = action === "restore-cluster-twice" ? 2 : 1; count > 0; count--) {
+      const cursors = await this.restoreBackups(backupStartMs);
+      const recovery = this.changeInjector.recoverFromHalt(false, options);
+      await Promise.race([recovery, sleep(MISBEHAVIOR_DURATION_MAX_MS)]);
+      await controller.cluster.signalNodes(this.liars, "SIGKILL");
+      controller.writeFault(name, startMs, { faulty_nodes: this.liars });
+      await controller.startNodes(this.liars);
+      await recovery;
+      await this.recording.generationReader.readNewGenerations();
+      await retryCursors(this.recording.governor.client, cursors, this.random);
+    }
+    controller.restoreEvents.emit("end");
+  }
 
-  await controller.startNodes(allNodes.filter((node) => !liars.includes(node)));
-  await controller.startNodes(liars, faultOptions);
-  const warnings = liars.length > 0 ? ["--accept=blocks_conflict"] : [];
-  const recovery = changeInjector.recoverFromHalt(false, [`--placeholder-count=${PLACEHOLDER_COUNT}`, ...warnings]);
-  await Promise.race([recovery, sleep(MISBEHAVIOR_DURATION_MAX_MS)]);
-  await cluster.signalNodes(liars, "SIGKILL");
-  controller.writeFault(name, startMs, { faulty_nodes: liars });
-  await controller.startNodes(liars);
-  await recovery;
-  await recording.generationReader.readNewGenerations();
-  await retryCursors(client, cursors, random);
+  private getBackupDirectory(name: string): string {
+    return join(this.context.controller.cluster.directory, "..", `backup-${name}`);
+  }
+
+  private async backUpNode(name: string): Promise<void> {
+    const { cluster, writeEvent } = this.context.controller;
+    const directory = this.getBackupDirectory(name);
+    await Promise.all([sleep(this.random.drawInteger(0, BACKUP_DELAY_MAX_MS)), removeDirectory(directory)]);
+    writeEvent(await cluster.runTool(["backup", "--node", name, "--output", directory]));
+  }
+
+  /** Lets the chain grow, and then starts every node from its backup or an empty disk. Returns the cursors to retry. */
+  private async restoreBackups(backupStartMs: number): Promise<StreamRequest[]> {
+    const { controller, selectNodes, durationMs } = this.context;
+    const { cluster, writeEvent } = controller;
+    await Promise.all([sleep(durationMs), this.recording.openSpareWallet()]);
+    await cluster.signalNodes(selectNodes("all-nodes"), "SIGKILL");
+    writeEvent({ kind: "cluster_restore", backup_start_ms: backupStartMs, time_ms: getTimeMs() });
+    controller.restoreCount++;
+    await controller.eraseNodes([...selectNodes("all-holders"), ...selectNodes("all-validators")]);
+    for (const name of this.backedUpNames)
+      writeEvent(await cluster.runTool(["restore", this.getBackupDirectory(name), "--node", name]));
+    const cursors = this.recording.governor.client.forgetAnswersSince(backupStartMs);
+    await controller.startNodes(selectNodes("all-nodes").filter((name) => !this.liars.includes(name)));
+    await controller.startNodes(this.liars, this.faultOptions);
+    return cursors;
+  }
 }

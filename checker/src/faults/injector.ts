@@ -9,7 +9,7 @@ import { createRange, requireValue } from "../support/collections.js";
 import { Random } from "../support/random.js";
 import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
 import type { ChangeInjector } from "./change-injector.js";
-import { isClusterRestore, restoreCluster } from "./cluster-restore.js";
+import { ClusterRestorer, isClusterRestore } from "./cluster-restore.js";
 import { damageDirectory, DISK_DAMAGES, type DiskDamage } from "./disk-damage.js";
 import type { LocalCluster } from "./local-cluster.js";
 import { MEMBERSHIP_ACTIONS, type MembershipAction } from "./membership-faults.js";
@@ -79,7 +79,7 @@ export class FaultInjector {
     const { durationMs } = episode;
     const context = { controller, action, name: description, names, selectNodes: selectTarget, durationMs, timeoutMs };
     if (isClusterRestore(action)) {
-      await restoreCluster({ ...context, action }, this.changeInjector, this.recording, random);
+      await new ClusterRestorer({ ...context, action }, this.changeInjector, this.recording, random).run();
       this.finalizedHeight = 0;
     } else if (isSequence(action)) await SEQUENCES[action](context);
     else await this.runConcurrentFaults(faults, durationMs, leader, seed, random);

@@ -1,3 +1,4 @@
+import { EventEmitter } from "node:events";
 import { join } from "node:path";
 import type { Fault, WriteEvent } from "../history.js";
 import { DiskScanner } from "../recorder/disk-scanner.js";
@@ -13,6 +14,10 @@ function isHolder({ role }: ClusterNode): boolean {
 
 /** Starts nodes and watches their disks, and writes the restarts, the scans and the data losses to the history. */
 export class NodeController {
+  /** Counts the restores of the whole cluster. */
+  restoreCount = 0;
+  /** Emits "end" when the cluster runs again after a fault that restores it. */
+  readonly restoreEvents = new EventEmitter();
   private readonly scanner: DiskScanner;
   /** By holder. */
   private readonly openLosses = new Map<string, { startMs: number; endsAtReadiness: boolean }>();

@@ -20,6 +20,7 @@ export interface SweepSettings {
 }
 
 const CONCURRENCY = 8;
+const LOOKUP_BATCH_SIZE = 50;
 const STREAM_PAGE_SIZE = 200;
 const HEADER_REQUEST_COUNT_MAX = 40_000;
 const SCANNED_ACCOUNT_COUNT_MAX = 5000;
@@ -130,9 +131,23 @@ export class Sweep {
 
   private async readOutcomesAndWallets(holder: Endpoint): Promise<void> {
     const { client } = this;
-    const byUseKey = new Map(client.transactions.map((each) => [formatUseKey(each), each]));
-    for (const [hasId, transactions] of groupBy(byUseKey.values(), ({ payment }) => payment !== undefined))
-      await this.requestAll(transactions, hasId ? "payment" : "lookup", (each) => client.lookUp(holder, each));
+    const byNonce = new Map(client.transactions.flatMap((each) => (each.payment ? [] : [[formatUseKey(each), each]])));
+    await this.requestAll([...byNonce.values()], "lookup", (transaction) => client.lookUp(holder, transaction));
+    // A batch has the ids of one wallet, because an unknown one fails all rows.
+    const keyed = client.transactions.flatMap(({ sender, payment }) =>
+      payment ? [{ account_id: sender, id: payment.id }] : [],
+    );
+    const lookups = [...new Map(keyed.map((lookup) => [JSON.stringify(lookup), lookup])).values()];
+    const batches = [...groupBy(lookups, ({ account_id }) => account_id).values()].flatMap((all) => [
+      ...groupBy(all.entries(), ([index]) => Math.floor(index / LOOKUP_BATCH_SIZE)).values(),
+    ]);
+    await this.requestAll(batches, "payments", (batch) =>
+      client.lookUpPayments(
+        holder,
+        batch.map(([, lookup]) => lookup),
+        true,
+      ),
+    );
     const walletIds = [...client.receipts.values()]
       .filter(({ transaction }) => transaction.operation.kind === "open_account")
       .flatMap(({ proof }) => proof.records.map((record) => record.opened_account));
