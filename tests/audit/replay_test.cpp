@@ -34,6 +34,14 @@ struct FakeBlockSource final : BlockSource {
   uint32_t corrupt_holder_count = 0;
 };
 
+constexpr AccountId keyed_account_id = 4;
+
+std::vector<Account> make_accounts() {
+  std::vector<Account> accounts = make_test_accounts(5);
+  accounts[keyed_account_id].mode = AccountMode::ids;
+  return accounts;
+}
+
 class ReplayTest : public testing::Test {
  protected:
   Transaction make_transfer() {
@@ -55,7 +63,7 @@ class ReplayTest : public testing::Test {
         SnapshotWriter::create(get_native_file_system(), path, {0, static_cast<uint32_t>(accounts_.size())});
     writer->append_accounts(accounts_);
     writer->commit();
-    return Replay::create(chain, get_native_file_system(), path, path.parent_path());
+    return Replay::create(chain, get_native_file_system(), path, get_scratch_directory());
   }
 
   std::string run_replay(ReplayOptions options = {}) {
@@ -63,9 +71,10 @@ class ReplayTest : public testing::Test {
     return get_error_code(create_replay(get_chain()).value().run(source_, options));
   }
 
+  std::filesystem::path get_scratch_directory() const { return directory_.get_path() / "scratch"; }
   const ChainContext& get_chain() const { return chain_.get_context(); }
 
-  std::vector<Account> accounts_ = make_test_accounts(5);
+  std::vector<Account> accounts_ = make_accounts();
   FakeBlockSource source_;
 
  private:
@@ -86,6 +95,26 @@ TEST_F(ReplayTest, ReproducesTheStateAtTheRequestedHeight) {
   replay.scan_accounts([&](AccountId, const Account& account) { balances.push_back(account.balance); });
   constexpr Amount opening = test_wallet_balance;
   EXPECT_THAT(balances, testing::ElementsAre(opening - 540, opening + 540, opening, opening, opening));
+}
+
+TEST_F(ReplayTest, FindsUsedIdsInItsScratchFiles) {
+  const Hash& chain_id = get_chain().chain_id;
+  // Each block repeats the keys of the previous one.
+  for (int key_count = 50; key_count <= 200; key_count += 50) {
+    std::vector<Transaction> transactions;
+    for (int index = 0; index < key_count; ++index) {
+      const PaymentAttempt payment = make_test_payment(chain_id, keyed_account_id, fmt::format("{}-key", index));
+      transactions.push_back(sign_test_format_2(chain_id, {.sender = keyed_account_id,
+                                                           .nonce = no_nonce,
+                                                           .expiry_height = UINT64_MAX,
+                                                           .operation = Transfer{1, 1},
+                                                           .payment = payment}));
+    }
+    append_block(std::move(transactions));
+    ASSERT_EQ(source_.headers.back().outcome_count, 50);
+  }
+  EXPECT_EQ(run_replay({.id_flush_transaction_count = 1}), "ok");
+  EXPECT_TRUE(std::filesystem::is_empty(get_scratch_directory()));
 }
 
 TEST_F(ReplayTest, FailsOnACertifiedHeaderThatExecutionDoesNotYield) {

@@ -40,8 +40,10 @@ class SnapshotStaller final : public RecoveryRewriter {
 
 std::unique_ptr<Transport> create_snapshot_forger(const FaultContext& context) {
   return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
-    // The first byte of a chunk belongs to a public key, so the accounts stay well formed.
-    if (auto* chunk = std::get_if<SnapshotChunk>(&message)) chunk->accounts.front() ^= 1;
+    // These bytes belong to the states of an id and to a public key, so the chunk stays well formed.
+    if (auto* chunk = std::get_if<SnapshotChunk>(&message)) {
+      (chunk->id_buckets.empty() ? chunk->accounts.front() : chunk->id_buckets.back()) ^= 1;
+    }
   });
 }
 
@@ -55,6 +57,13 @@ std::unique_ptr<Transport> create_registry_forger(const FaultContext& context) {
 std::unique_ptr<Transport> create_snapshot_inflater(const FaultContext& context) {
   return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
     if (auto* chunk = std::get_if<SnapshotChunk>(&message)) chunk->info.account_count = UINT32_MAX;
+  });
+}
+
+std::unique_ptr<Transport> create_id_count_inflater(const FaultContext& context) {
+  return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
+    // Their size is between the first and the second limit of a download.
+    if (auto* chunk = std::get_if<SnapshotChunk>(&message)) chunk->info.id_entry_count += 2'000'000;
   });
 }
 

@@ -1,27 +1,23 @@
 #include "history/snapshot.hpp"
 #include "ids/id_page_file.hpp"
 #include "simulation/scenarios/history_checks.hpp"
+#include "simulation/scenarios/retention_fixture.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr AccountId treasury = 64;
+constexpr const char* snapshot_directory = "/data/snapshots";
 
 /// Every snapshot moves all ids to pages, and every read of a page goes to the disk.
-ClusterOptions make_paged_options(Duration scrub_interval) {
-  ClusterOptions options{.account_count = treasury, .keyed_account_count = 4};
+ClusterOptions make_paged_options(Duration scrub_interval = 1000s, ClusterOptions options = {}) {
+  options.account_count = treasury;
+  options.keyed_account_count = 4;
   ProducerSettings& producer = options.settings.producer;
   producer.snapshot_interval_transactions = producer.snapshot_sync_transactions_min = 500;
   producer.id_buffer_mib = producer.id_cache_mib = 0;
   producer.scrub_interval = scrub_interval;
   return options;
-}
-
-std::filesystem::path find_snapshot_directory(ClusterMember& holder) {
-  for (const auto& [path, content] : holder.host.get_file_system().copy_image().files) {
-    if (path.extension() == id_page_file_extension) return path.parent_path();
-  }
-  throw std::runtime_error("the holder has no page file");
 }
 
 /// Flips a bit in every page, while the holder runs.
@@ -35,7 +31,7 @@ void corrupt_all_pages(ClusterMember& holder) {
 
 class PagedIdsTest : public LoadedClusterTest {
  protected:
-  explicit PagedIdsTest(Duration scrub_interval = 1000s) : LoadedClusterTest(make_paged_options(scrub_interval)) {
+  explicit PagedIdsTest(const ClusterOptions& options = make_paged_options()) : LoadedClusterTest(options) {
     cluster.run_for(15s);
     EXPECT_GT(target.get_number("id_page_bytes"), 10'000);
   }
@@ -156,9 +152,8 @@ TEST_F(PagedIdsTest, CorruptPageIsNotAnsweredAsUnused) {
 
 TEST_F(PagedIdsTest, DeletedPageFilesAreWrittenAgain) {
   SimulatedFileSystem& disk = target.host.get_file_system();
-  const std::filesystem::path directory = find_snapshot_directory(target);
-  for (const uint64_t number : list_id_page_files(disk, directory)) {
-    disk.remove_file(get_id_page_file_path(directory, number));
+  for (const uint64_t number : list_id_page_files(disk, snapshot_directory)) {
+    disk.remove_file(get_id_page_file_path(snapshot_directory, number));
   }
   cluster.run_for(10s);
   const Height snapshot_height = target.get_number("snapshot_height");
@@ -168,9 +163,77 @@ TEST_F(PagedIdsTest, DeletedPageFilesAreWrittenAgain) {
   expect_first_key_paid_once();
 }
 
+TEST_F(PagedIdsTest, IdsStayInMemoryWhileSnapshotsDoNotFit) {
+  SimulatedFileSystem& disk = target.host.get_file_system();
+  disk.set_capacity(disk.get_used_size() + (uint64_t{15} << 20));
+  cluster.wait_until("two snapshots are skipped", [&] { return target.get_number("skipped_snapshots_total") >= 2; });
+  disk.set_capacity(std::nullopt);
+  const Height height = cluster.get_finalized_height();
+  cluster.wait_until("a snapshot is written", [&] { return target.get_number("snapshot_height") >= height; });
+  target.restart();
+  EXPECT_GE(target.get_number("finalized_height"), height);
+  cluster.wait_until_ready();
+  expect_first_key_paid_once();
+}
+
+TEST_F(PagedIdsTest, SourceOfCorruptPagesRepairsItselfAndIsNotBanned) {
+  stop_load();
+  ClusterMember& source = get_follower(cluster, 1);
+  corrupt_all_pages(source);
+  cluster.get_network().partition({&target.host}, {&cluster.get_leader().host, &get_follower(cluster, 3).host});
+  target.restore_disk({});
+  target.restart();
+  wait_for_repair(source);
+  cluster.get_network().heal();
+  expect_complete_history(cluster, target);
+  EXPECT_EQ(target.get_number("banned_recovery_sources"), 0);
+  expect_first_key_paid_once();
+}
+
+class LyingIdSourceTest : public PagedIdsTest, public testing::WithParamInterface<std::string_view> {};
+
+// An inflated count raises the size limit, so the next download also compares the ids with the state root.
+TEST_P(LyingIdSourceTest, IsBannedAndAnotherHolderDelivers) {
+  get_follower(cluster, 1).restart(GetParam());
+  cluster.wait_until_ready();
+  cluster.get_network().partition({&target.host}, {&cluster.get_leader().host, &get_follower(cluster, 3).host});
+  // Without the first block, replay cannot overtake the downloads.
+  for (const uint32_t offset : {0U, 1U, 3U}) {
+    get_follower(cluster, offset)
+        .host.get_file_system()
+        .flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
+  }
+  target.restore_disk({});
+  target.restart();
+  cluster.wait_until("the source is banned", [&] { return target.get_number("banned_recovery_sources") > 0; });
+  EXPECT_THAT(list_id_page_files(target.host.get_file_system(), snapshot_directory), testing::IsEmpty());
+  cluster.get_network().heal();
+  cluster.wait_until("a snapshot is loaded", [&] { return target.get_number("snapshot_syncs_total") > 0; });
+  EXPECT_GT(target.get_number("id_page_bytes"), 10'000);
+  EXPECT_EQ(target.get_number("banned_recovery_sources"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, LyingIdSourceTest, testing::Values("forge-snapshot", "inflate-id-count"));
+
+class PrunedIdsTest : public PagedIdsTest {
+ protected:
+  PrunedIdsTest() : PagedIdsTest(make_paged_options(1000s, make_retention_options())) {}
+};
+
+TEST_F(PrunedIdsTest, HolderThatCannotReplayDownloadsTheIds) {
+  ClusterMember& producer = cluster.get_member(make_producer_id(2));
+  ASSERT_GT(producer.get_number("pruned_height"), first_payment.height);
+  corrupt_all_pages(producer);
+  wait_for_repair(producer);
+  EXPECT_GE(producer.get_number("snapshot_syncs_total"), 1);
+  const Submission& repeated = cluster.get_workload().submit_payment(treasury, "first", {1, 2});
+  cluster.finish();
+  EXPECT_EQ(repeated.record, first_payment.record);
+}
+
 class ScrubbedIdsTest : public PagedIdsTest {
  protected:
-  ScrubbedIdsTest() : PagedIdsTest(/*scrub_interval=*/1s) {}
+  ScrubbedIdsTest() : PagedIdsTest(make_paged_options(/*scrub_interval=*/1s)) {}
 };
 
 TEST_F(ScrubbedIdsTest, IdleHolderFindsCorruptPages) {
