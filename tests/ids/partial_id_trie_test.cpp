@@ -94,6 +94,17 @@ TEST(PartialIdTrieTest, ChangedBytesFailOrChangeTheRoot) {
   }
 }
 
+TEST(PartialIdTrieTest, AbsenceAtABranchDependsOnItsPrefix) {
+  const auto make_branch = [](const IdPrefix& prefix) {
+    return PartialIdTrie({.prefix = prefix, .children = {{.hidden_hash = Hash()}, {.hidden_hash = Hash()}}});
+  };
+  const PartialIdTrie genuine = make_branch({{{0x00}}, 1});
+  const PartialIdTrie forged = make_branch({{{0x80}}, 1});
+  EXPECT_FALSE(genuine.is_revealed({}));
+  EXPECT_EQ(forged.get_state({}, 0), AttemptState::unused);
+  EXPECT_NE(forged.compute_root(), genuine.compute_root());
+}
+
 TEST(PartialIdTrieTest, DecodingRejectsMalformedNodes) {
   using testing::HasSubstr;
   const Node hidden{.hidden_hash = Hash()};

@@ -20,7 +20,7 @@ VIEW_MODEL = select_test("IdViewTest.MatchesModelAcrossRollbacks")
 MUTATIONS = [
     Mutation("id-branch-prefix", DIRECTORY + "id_entry.cpp", "Preimage{left_hash, right_hash, prefix}",
              "Preimage{left_hash, right_hash, {{}, prefix.length}}",
-             select_test("PartialIdTrieTest.ChangedBytesFailOrChangeTheRoot")),
+             select_test("PartialIdTrieTest.AbsenceAtABranchDependsOnItsPrefix")),
     disable_condition("id-leaf-position", PARTIAL_TRIE, "!compute_common_prefix(node.entries).starts_with(position)",
                       MALFORMED_NODES),
     disable_condition("id-branch-position", PARTIAL_TRIE, "!node.prefix.starts_with(position)", MALFORMED_NODES),

@@ -36,8 +36,11 @@ class PagedIdsTest : public LoadedClusterTest {
     EXPECT_GT(target.get_number("id_page_bytes"), 10'000);
   }
 
+  /// Returns just after a snapshot of the target. The next one, which would read pages too, is many empty blocks away.
   void stop_load() {
     cluster.finish();
+    const Height height = cluster.get_finalized_height();
+    cluster.wait_until("a snapshot has all ids", [&] { return target.get_number("snapshot_height") >= height; });
     cluster.run_for(2s);
   }
 
@@ -242,7 +245,6 @@ TEST_F(ScrubbedIdsTest, IdleHolderFindsCorruptPages) {
   corrupt_all_pages(target);
   const Height height = cluster.get_finalized_height();
   wait_for_repair(target);
-  // An idle ledger would take longer to start a snapshot that reads them.
   EXPECT_LE(cluster.get_finalized_height(), height + 3);
   expect_first_key_paid_once();
 }
