@@ -92,15 +92,15 @@ void describe("a wallet of an earlier version", { concurrency: true }, () => {
     const legacyAccount = await cluster.fetchJson("/v1/accounts/30");
     await beginImport(30);
     await finishImport(30, { "invoice-1": "0", "invoice-2": "1" });
-    const otherResponse = await cluster.fetchJson<{ results: { original: unknown }[] }>("/v1/payments/status", {
-      payments: ["invoice-1", "invoice-2"].map((key) => ({ account_id: 30, key })),
+    // The import's receipt is the same for both keys.
+    const otherResponse = await cluster.fetchJson("/v1/payments/status", {
+      payments: [{ account_id: 30, key: "invoice-2" }],
     });
-    const [first, second] = otherResponse.results;
     const lies = [
       { isAffected: ({ path }: { path: string }) => path === "/v1/accounts/30", respond: () => legacyAccount },
       {
         isAffected: ({ body }: { body: string }) => body !== "",
-        respond: () => ({ ...otherResponse, results: [{ ...first, original: second?.original }] }),
+        respond: () => otherResponse,
       },
     ];
     for (const lie of lies) {
