@@ -83,6 +83,7 @@ test("every call refuses an unknown or mistyped option before any connection", a
     () => client.readStatement(1, { pageSize: 0 }).next(),
     () => client.getStatus({ sender: 1, idempotencyKey, nonce: 0n } as never),
     () => wallet.abortAttempt({ idempotencyKey, attempt: 65_536 }),
+    () => wallet.abortAttempt({ idempotencyKey } as never),
     () => wallet.cancelKey({ idempotencyKey, attempt: 1 } as never),
     ...[
       [{ account: 2, signer }],

@@ -179,7 +179,7 @@ class DealTest(DealCase):
 
     def test_cosigner_withdraws_its_signature_with_an_abort(self):
         path = self.create_signed_draft(self.make_exchange(66))
-        self.run_command("wallet", "abort", wallet=66, idempotency_key="deal")
+        self.run_command("wallet", "abort", wallet=66, idempotency_key="deal", attempt=0)
         self.assert_refused("cosigner_id_used", "transaction", "submit", path)
         self.assertEqual(self.get_balance(66), "1000000.00")
 

@@ -70,12 +70,13 @@ class IdempotencyKeyTest(KeyCase):
 
     def test_abort_voids_a_signed_draft_and_permits_a_correction(self):
         path = self.create_signed_draft(self.make_transfer(18, 5))
-        self.assertEqual(self.run_key_command("abort", 18)["outcome"], "aborted")
+        self.assertEqual(self.run_key_command("abort", 18, attempt=0)["outcome"], "aborted")
+        self.assert_error(self.run_key_command("abort", 18, expected_exit_code=2), "usage_invalid", "--attempt")
         self.assert_refused("aborted", "transaction", "submit", path)
         self.assert_refused("aborted", *self.make_transfer(18, 5), retry_failed=True)
         self.assertEqual(self.run_key_command("abort", 18, attempt=1)["attempt"], 1)
         self.run_command(*self.make_transfer(18, 6), replace_attempt=1)
-        self.assertEqual(self.run_key_command("abort", 18, expected_exit_code=1)["outcome"], "applied")
+        self.assertEqual(self.run_key_command("abort", 18, attempt=0, expected_exit_code=1)["outcome"], "applied")
         self.assertEqual(self.get_balance(19), "1000006.00")
 
     def test_cancelled_key_never_pays(self):

@@ -161,7 +161,8 @@ class PayoutTest(PayoutTestCase):
     def test_legs_with_a_scale_in_their_title_are_refused(self):
         legs = self.get_path("legs.csv")
         legs.write_text(f"Amounts in cents\nsender,recipient,amount\n{self.sender},1,100\n")
-        self.assert_error(self.cluster.run_command("transfer", legs=legs, expected_exit_code=1), "csv_invalid", "line 1")
+        output = self.cluster.run_command("transfer", legs=legs, expected_exit_code=1)
+        self.assert_error(output, "csv_invalid", "line 1")
         self.assert_paid_exactly([])
 
     def test_subtotal_with_an_id_and_a_recipient_is_not_paid(self):

@@ -141,7 +141,7 @@ class PayoutFaultTest(PayoutTestCase):
 
     def test_aborted_row_is_paid_only_as_a_correction(self):
         self.register_rows(THREE_ROWS)
-        self.run_wallet_command("abort", idempotency_key="b")
+        self.run_wallet_command("abort", idempotency_key="b", attempt=0)
         self.assert_error(self.run_payout(THREE_ROWS, 1, retry_failed=True), "rows_failed")
         self.assertEqual(self.list_outcomes(), ["applied", "aborted", "applied"])
         self.run_payout(THREE_ROWS, correct_failed=True)

@@ -187,7 +187,8 @@ class Sequence:
         if obligation := self.choose_open_obligation():
             action = self.random.choice(["cancel", "abort"])
             self.trace.append(f"{action} {obligation}")
-            self.cluster.run_command("wallet", action, wallet=self.sender, idempotency_key=obligation.key)
+            options = {"attempt": 0} if action == "abort" else {}
+            self.cluster.run_command("wallet", action, wallet=self.sender, idempotency_key=obligation.key, **options)
             obligation.is_withheld = True
             if action == "cancel":
                 self.cancelled_keys.add(obligation.key)

@@ -18,8 +18,8 @@ export interface KeyRequest {
 }
 
 export interface AbortRequest extends KeyRequest {
-  /** The default is 0. */
-  attempt?: number;
+  /** The first is 0. It has no default, which would report an earlier abort while a correction stays valid. */
+  attempt: number;
 }
 
 export interface IdempotentRequest extends KeyRequest {
@@ -104,7 +104,7 @@ export function copyKeyRequest(request: KeyRequest): KeyRequest {
 
 export function copyAbortRequest(request: AbortRequest): AbortRequest {
   const copy = copyIdempotentRequest(request, abortFields);
-  validateAttempt("attempt", copy.attempt ?? 0);
+  validateAttempt("attempt", copy.attempt);
   return copy;
 }
 

@@ -179,7 +179,7 @@ export class Wallet {
    * attempt: `aborted`, or another if the abort came too late.
    */
   async abortAttempt(request: AbortRequest): Promise<FinalOutcome> {
-    const { idempotencyKey, attempt = 0 } = copyAbortRequest(request);
+    const { idempotencyKey, attempt } = copyAbortRequest(request);
     const scope = this.#session.createScope();
     return this.#runProcedure(scope, idempotencyKey, async (id) => {
       const last = await this.#runOpenAttempt(scope, id, attempt, {

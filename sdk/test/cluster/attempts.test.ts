@@ -94,7 +94,7 @@ void describe("the attempts of a key", { concurrency: true }, () => {
     const wallet = await cluster.createWallet(30);
     await assert.rejects(wallet.abortAttempt({ idempotencyKey, attempt: 1 }), { code: "attempt_not_open" });
     for (let count = 0; count < 2; count++)
-      assert.equal(summarize(await wallet.abortAttempt({ idempotencyKey })), "aborted 0");
+      assert.equal(summarize(await wallet.abortAttempt({ idempotencyKey, attempt: 0 })), "aborted 0");
     await cluster.submitTransactions([withheld]);
     assert.equal(summarize(await wallet.pay({ ...request, retryFailed: true })), "aborted 0");
     assert.equal(summarize(await wallet.abortAttempt({ idempotencyKey, attempt: 1 })), "aborted 1");

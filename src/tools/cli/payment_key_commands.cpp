@@ -78,7 +78,8 @@ void add_payment_key_commands(CommandLine& command_line, CLI::App& wallet_group)
   add_key_command(command_line, wallet_group, "abort",
                   "Void the signatures of one attempt of an idempotency key, so that it can be corrected", options,
                   AbortAttempt())
-      .add_option("--attempt", options->attempt, "The attempt to abort (default: 0)")
+      .add_option("--attempt", options->attempt, "The attempt to abort; the first is 0")
+      ->required()
       ->transform(make_decimal_range(0, attempt_max))
       ->type_name("N");
   add_key_command(command_line, wallet_group, "cancel", "Make sure that an idempotency key never pays", options,
