@@ -65,8 +65,9 @@ class InputFileTest(ClusterTestCase):
                                               ("wallet,balance,currency\n1,150,JPY\n", "currency_mismatch"),
                                               ("wallet,balance\n1,150\n,150\n", "csv_invalid"),
                                               ("2,5\nwallet,balance\n1,150\n", "csv_invalid"),
-                                              ("Balances in EUR\nwallet,balance\n1,150\n", "currency_mismatch"),
-                                              ("\ufeffIn US cents\nBalance;WALLET;Currency\n150;1;usd\n", None)]):
+                                              ("Balances in EUR\nwallet,balance\n1,150\n", "csv_invalid"),
+                                              ("In thousands\nwallet,balance\n1,150\n", "csv_invalid"),
+                                              ("\ufeffBalance;WALLET;Currency\n150;1;usd\n", None)]):
             with self.subTest(text=text):
                 output = run_command("genesis", cluster=self.get_path(str(index)), validators=4, wallets=10,
                                      balances=self.write_file(text), expected_exit_code=1 if code else 0)

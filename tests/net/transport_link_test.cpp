@@ -148,8 +148,8 @@ TEST_F(TransportLinkTest, RestartedPeerReplacesItsHalfOpenLinkOnce) {
     ASSERT_TRUE(restarted.wait_for_link_events(survivor_id, 1));
     EXPECT_TRUE(restarted.send(survivor_id, Channel::bulk, make_test_message(10)));
     EXPECT_EQ(survivor.wait_for_messages(1).size(), 1);
-    EXPECT_EQ(old_control->read_error_code(), "link_closed");
-    EXPECT_EQ(old_bulk->read_error_code(), "link_closed");
+    EXPECT_EQ(old_control->read_error_code(), "link_replaced");
+    EXPECT_EQ(old_bulk->read_error_code(), "link_replaced");
     EXPECT_EQ(survivor.get_link_event_count(restarted_id), 3);
     EXPECT_EQ(restarted.get_link_event_count(survivor_id), 1);
   }

@@ -140,6 +140,7 @@ TEST_F(DaemonTest, ServesEndpointsUntilSigterm) {
                                                             {"ready", true},
                                                             {"serving", true},
                                                             {"finalized_height", 2},
+                                                            {"key_in_use_twice", 0},
                                                             {"votes_total", 9},
                                                             {"leader", "producer-2"}}));
   EXPECT_THAT(get_response("/metrics").body,
