@@ -76,10 +76,26 @@ class PayoutRestoreTest(ClusterTestCase):
 
     def test_loss_of_all_rows_fails_the_run(self):
         self.assert_loss_is_reported(self.suspend_through_restore())
+        self.assertEqual(self.count_paid_rows(), 0)
         self.assertEqual({row["outcome"] for row in read_csv(self.get_path(f"payout-{SENDER}.results"))}, {"unknown"})
         self.start_payout().wait_for_json()
         self.assertEqual(self.count_paid_rows(), ROW_COUNT)
         self.assert_audit_passes(self.cluster)
+
+    def test_run_that_reconnects_during_the_restore_pays_no_further_row(self):
+        backups = self.create_backups()
+        command = self.start_slow_payout(100)
+        command.process.send_signal(signal.SIGSTOP)
+        self.assertLess(self.count_paid_rows(), ROW_COUNT)
+        self.cluster.stop()
+        command.process.send_signal(signal.SIGCONT)
+        self.restore_cluster(backups)
+        # No transfer raises the restored chain before the run ends.
+        report = command.wait_for_json(1)
+        self.assert_error(report, "chain_mismatch", "repeat")
+        self.assertEqual(report["outcomes"], {"unknown": ROW_COUNT})
+        self.cluster.transfer(3, 4, "0.01")
+        self.assertEqual(self.count_paid_rows(), 0)
 
     def test_loss_of_the_rows_of_a_continued_run_fails_it(self):
         kill_command(self.start_slow_payout())
@@ -154,10 +170,18 @@ class PayoutRestoreTest(ClusterTestCase):
         self.assertEqual(self.count_paid_rows(), ROW_COUNT)
 
     def test_run_detects_the_loss_of_a_row_that_it_has_only_looked_up(self):
+        self.assert_loss_of_a_looked_up_row_is_reported()
+
+    def test_run_with_a_checkpoint_detects_the_loss_of_a_row_that_it_has_only_looked_up(self):
+        self.cluster.run_command("cluster", "add", "validator")
+        self.cluster.transfer(3, 4, "0.01")
+        self.assert_loss_of_a_looked_up_row_is_reported(checkpoint=self.assert_audit_passes(self.cluster)["checkpoint"])
+
+    def assert_loss_of_a_looked_up_row_is_reported(self, **options):
         backups = self.create_backups()
         self.start_payout(ROWS[:3]).wait_for_json()
         with pause_finality(self.cluster):
-            command = self.start_payout(ROWS[:5])
+            command = self.start_payout(ROWS[:5], **options)
             wait_until("the rows are pending",
                        lambda: min(fetch_executed_balances(self.cluster, SENDER)) == DEFAULT_BALANCE - 5)
             command.process.send_signal(signal.SIGSTOP)

@@ -22,10 +22,33 @@ void describe("after a restore of the cluster has lost blocks", () => {
   let isSignerBlocked = true;
   let inFlightPayment: Promise<string>;
   let partialBatch: Promise<BatchRow[]>;
+  let idleStreamResult: Promise<string>;
+  let isIdleStreamBlocked = false;
 
   const fetchHeight = async () => (await cluster.createClient().getRegistry()).height;
   const readLastCursor = async (verify = true) =>
     (await readStream(cluster.createClient(), { account: 10, verify })).at(-1)?.cursor ?? assert.fail();
+
+  /** Returns once empty pages have taken the stream of `account` to the current height, and blocks its requests. */
+  async function startIdleStream(account: number) {
+    const height = await fetchHeight();
+    let hasReachedHeight = false;
+    const url = await startMockProducer({ after: (cleanup) => cleanups.push(cleanup) }, ({ path, forward }) => {
+      if (!hasReachedHeight && Number(/(?:cursor|from_height)=(\d+)/.exec(path)?.[1]) >= height)
+        [hasReachedHeight, isIdleStreamBlocked] = [true, true];
+      if (isIdleStreamBlocked) throw new Error("the link is disconnected");
+      return forward(cluster.listUrls()[0]);
+    });
+    idleStreamResult = cluster
+      .createClient({ urls: [url], timeoutMs: 600_000 })
+      .streamOutcomes({ account })
+      .next()
+      .then(
+        (result) => JSON.stringify(result),
+        (error: unknown) => (error as LedgerError).code,
+      );
+    await waitUntil(() => hasReachedHeight);
+  }
 
   before(async () => {
     await cluster.start();
@@ -40,6 +63,7 @@ void describe("after a restore of the cluster has lost blocks", () => {
     await cluster.createBackups();
 
     await cluster.advanceChain((await fetchHeight()) + 30);
+    await startIdleStream(14);
     lostPayment = await (await cluster.createWallet(10)).pay(createRequest("lost"));
     [lostCursor, unverifiedCursor] = [await readLastCursor(), await readLastCursor(false)];
     ({ resume_cursor: httpCursor } = await cluster.fetchJson<{ resume_cursor: string }>("/v1/outcomes?account=10"));
@@ -72,6 +96,7 @@ void describe("after a restore of the cluster has lost blocks", () => {
     lostHeight = await fetchHeight();
     await cluster.restoreBackups();
     lockHeight = Number((await cluster.createClient().getRegistry()).generations[0]?.lock_height);
+    await (await cluster.createWallet(14)).pay(createRequest("below the position"));
   });
   const cleanups: (() => void)[] = [];
   after(async () => {
@@ -154,6 +179,12 @@ void describe("after a restore of the cluster has lost blocks", () => {
     for (const cursor of [httpCursor, bareCursor]) {
       assert.equal((await fetch(`${cluster.listUrls()[0]}/v1/outcomes?account=10&cursor=${cursor}`)).status, 400);
     }
+  });
+
+  test("a running stream does not skip the heights that only its empty pages had covered", async () => {
+    await (await cluster.createWallet(14)).pay(createRequest("above the position"));
+    isIdleStreamBlocked = false;
+    assert.equal(await idleStreamResult, "chain_mismatch");
   });
 
   test("a stream continues from a surviving block, and from a cursor of the new generation", async () => {

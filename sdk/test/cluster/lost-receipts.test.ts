@@ -36,6 +36,7 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
   before(async () => {
     await cluster.start();
     await (await cluster.createWallet(16)).pay(request);
+    await cluster.sendTransactions(17, [{ nonce: 0n, operation: createTransferOperation("intact") }]);
     await cluster.createBackups();
     await cluster.advanceChain((await cluster.createClient().getRegistry()).height + 30);
     for (const account of [10, ...payingAccounts])
@@ -183,6 +184,17 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
     const wallet = await cluster.createWallet(16, client);
     assert.equal((await wallet.pay(request)).transaction.generation, "0");
     await assertPaidTotal(wallet, 1n);
+  });
+
+  test("does not make an intact payment unknown if one of two URLs denies it and resets header queries", async (context) => {
+    const [realUrl] = cluster.listUrls();
+    const denial = await cluster.fetchJson("/v1/transactions/status", { transactions: [{ sender: 17, nonce: "1" }] });
+    const respond = (mockRequest: MockRequest) => {
+      assert.doesNotMatch(mockRequest.path, /^\/v1\/(headers|blocks)/);
+      return hasBody(mockRequest) ? denial : mockRequest.forward(realUrl);
+    };
+    const client = cluster.createClient({ urls: await startFaultyUrls(context, realUrl, { respond }) });
+    assert.equal((await client.getStatus({ sender: 17, nonce: 0n })).status, "final");
   });
 
   test("is not reported while the honest URLs are not ready for longer than attemptTimeoutMs", async (context) => {
