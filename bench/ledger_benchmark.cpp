@@ -1,5 +1,5 @@
 // Measures the executor and the committer with the reference traffic. The arguments of each benchmark are the number of
-// accounts and of transfers in a block.
+// accounts and of transfers in a block, and the Identity of the transfers.
 
 #include <benchmark/benchmark.h>
 #include <unistd.h>
@@ -11,6 +11,7 @@
 
 #include "base/assert.hpp"
 #include "call_times.hpp"
+#include "ids/id_store.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
@@ -20,6 +21,8 @@ constexpr uint32_t segment_transfer_count = 32;
 constexpr uint32_t producer_count = 16;
 constexpr Height unfinalized_block_count = 12;
 constexpr Amount opening_balance = 100'000'000;
+
+enum class Identity : uint8_t { format_1_nonce, format_2_nonce, consecutive_id, random_id };
 
 PublicKey make_placeholder_key(AccountId account_id) {
   PublicKey key;
@@ -31,8 +34,8 @@ PublicKey make_placeholder_key(AccountId account_id) {
 /// senders and all recipients follow Zipf 0.9, with ranks scattered over the ids.
 class ReferenceTraffic {
  public:
-  ReferenceTraffic(uint32_t account_count, uint32_t block_size)
-      : block_size_(block_size), next_nonces_(account_count), hot_nonces_(block_size / 4) {
+  ReferenceTraffic(uint32_t account_count, uint32_t block_size, Identity identity)
+      : block_size_(block_size), identity_(identity), next_nonces_(account_count), hot_nonces_(block_size / 4) {
     std::iota(hot_nonces_.begin(), hot_nonces_.end(), 0);
     next_nonces_[hot_sender] = static_cast<uint32_t>(hot_nonces_.size());
   }
@@ -48,6 +51,7 @@ class ReferenceTraffic {
                      .expiry_height = UINT64_MAX,
                      .operation = Transfer{.recipient = draw_account(), .amount = 1 + random_() % 10},
                      .public_key = make_placeholder_key(sender)};
+      if (identity_ != Identity::format_1_nonce) convert_to_format_2(transaction);
     }
     return make_test_block(parent, std::move(transactions));
   }
@@ -60,8 +64,20 @@ class ReferenceTraffic {
   }
 
  private:
+  void convert_to_format_2(Transaction& transaction) {
+    transaction.format = TransactionFormat::version_2;
+    std::get<Transfer>(transaction.operation).currency = test_currency;
+    if (identity_ == Identity::format_2_nonce) return;
+    const uint64_t stem = identity_ == Identity::random_id ? random_() | 1 : 1;
+    PaymentId id;
+    std::memcpy(&id.bytes[4], &stem, sizeof(stem));
+    transaction.payment = {
+        replace_payment_number(id, static_cast<uint32_t>(std::exchange(transaction.nonce, no_nonce)))};
+  }
+
   static constexpr AccountId hot_sender = 0;
   uint32_t block_size_;
+  Identity identity_;
   std::mt19937_64 random_{std::random_device()()};
   std::vector<uint32_t> next_nonces_;
   std::vector<Nonce> hot_nonces_;
@@ -87,13 +103,17 @@ double read_resident_gib() {
 
 struct LoadedLedger {
   explicit LoadedLedger(benchmark::State& state)
-      : block_size(static_cast<uint32_t>(state.range(1))), traffic(static_cast<uint32_t>(state.range(0)), block_size) {
+      : block_size(static_cast<uint32_t>(state.range(1))),
+        traffic(static_cast<uint32_t>(state.range(0)), block_size, static_cast<Identity>(state.range(2))) {
     const auto account_count = static_cast<uint32_t>(state.range(0));
+    const AccountMode mode = state.range(2) == 0 ? AccountMode::legacy : AccountMode::ids;
     const double initial_gib = read_resident_gib();
     std::vector<Account> accounts;
     for (AccountId account_id = 0; account_id < account_count; ++account_id) {
-      accounts.push_back(
-          {.key = make_placeholder_key(account_id), .balance = opening_balance, .currency = test_currency});
+      accounts.push_back({.key = make_placeholder_key(account_id),
+                          .balance = opening_balance,
+                          .currency = test_currency,
+                          .mode = mode});
       if (accounts.size() < 4096 && account_id + 1 < account_count) continue;
       executor->append_accounts(accounts);
       committer->append_accounts(accounts);
@@ -115,16 +135,16 @@ struct LoadedLedger {
     return block;
   }
 
-  void build_lease_witness(Height height) const {
-    benchmark::DoNotOptimize(
-        committer->build_witness({height, block_size / 2, block_size / 2 + block_size / producer_count}));
+  SegmentWitness build_lease_witness(Height height) const {
+    return committer->build_witness({height, block_size / 2, block_size / 2 + block_size / producer_count});
   }
 
   TestChain chain;
   uint32_t block_size;
   ReferenceTraffic traffic;
-  std::unique_ptr<Executor> executor = Executor::create(chain.get_context(), 0);
-  std::unique_ptr<Committer> committer = Committer::create();
+  std::shared_ptr<IdStore> id_store = std::make_shared<IdStore>();
+  std::unique_ptr<Executor> executor = Executor::create(chain.get_context(), 0, id_store);
+  std::unique_ptr<Committer> committer = Committer::create(id_store);
   BlockKey tip;
 };
 
@@ -147,7 +167,7 @@ void measure_pipeline(benchmark::State& state) {
     measure_phase(state, "execute_ns", ns_per_transfer,
                   [&] { ledger.committer->append_block(ledger.executor->execute_block(block)); });
     measure_phase(state, "commit_ns", ns_per_transfer, [&] {
-      ledger.build_lease_witness(height);
+      benchmark::DoNotOptimize(ledger.build_lease_witness(height));
       commit_block();
     });
     const CommittedBlockPtr finalized = ledger.committer->commit_block(finalized_height);
@@ -163,6 +183,9 @@ void measure_pipeline(benchmark::State& state) {
     PROOFLEDGER_ASSERT(verify_account_proof(proof, state_roots[finalized_height]), "account {} has no valid proof",
                        account_id);
   }
+  const SegmentWitness witness = ledger.build_lease_witness(ledger.tip.height);
+  state.counters["witness_bytes"] =
+      static_cast<double>(encode(witness).size()) / static_cast<double>(witness.transactions.size());
   measure_phase(state, "past_witness_ms", 1e-3 / static_cast<double>(state.max_iterations),
                 [&] { ledger.committer->build_witness({ledger.tip.height - 3, 0, segment_transfer_count}); });
 }
@@ -205,11 +228,12 @@ void measure_public_key_check(benchmark::State& state) {
 }
 
 BENCHMARK(measure_pipeline)
-    ->ArgsProduct({{1'000'000, 40'000'000}, {7500, 50'000}})
+    ->ArgsProduct({{1'000'000, 40'000'000}, {7500, 50'000}, {0}})
+    ->ArgsProduct({{1'000'000}, {7500}, {1, 2, 3}})
     ->Iterations(60)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(measure_tail_rollback)
-    ->ArgsProduct({{1'000'000, 40'000'000}, {7500}})
+    ->ArgsProduct({{1'000'000, 40'000'000}, {7500}, {0}})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(measure_segment_replay)->Arg(4096)->Unit(benchmark::kMicrosecond);

@@ -16,7 +16,7 @@ from definitions import SEEDS
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD_INPUTS = ["CHANGELOG.md", "CMakeLists.txt", "CMakePresets.json", "bench", "cmake", "examples", "packaging",
-                "src", "tests"]
+                "src", "tests", "docs/test-vectors.json"]
 # Those of header files are last, because they rebuild the most.
 MUTATIONS = sorted((mutation for path in sorted(ROOT.glob("tests/mutation/areas/*.py"))
                     for mutation in runpy.run_path(str(path))["MUTATIONS"]),

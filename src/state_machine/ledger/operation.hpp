@@ -229,8 +229,12 @@ template <typename... Handlers>
 decltype(auto) visit_operation(const Operation& operation, Handlers... handlers) {
   struct UnlistedKind {};
   static_assert(!(std::invocable<Handlers, UnlistedKind> || ...), "a handler accepts kinds that it does not list");
-  return std::visit([handle = Overloaded{handlers...}](const auto& kind) { return handle(unbox_value(kind)); },
-                    operation);
+  const Overloaded handle{handlers...};
+  // With over 11 alternatives, std::visit() calls through a table, which prevents inlining and slows a transfer by
+  // half.
+  if (const auto* transfer = std::get_if<Transfer>(&operation)) [[likely]]
+    return handle(*transfer);
+  return std::visit([&](const auto& kind) { return handle(unbox_value(kind)); }, operation);
 }
 
 /// Returns null unless `operation` has that kind.
