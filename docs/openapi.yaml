@@ -788,7 +788,7 @@ components:
       required: [kind]
       additionalProperties: false
       properties:
-        kind: {enum: [abort_attempt, cancel_id, begin_import, enable_ids]}
+        kind: {enum: [abort_attempt, cancel_id, begin_import, enable_ids, enable_entry_count]}
     ImportIds:
       description: Uses attempt 0 of each id.
       type: object
@@ -1407,6 +1407,9 @@ components:
         nonce_tree: {type: string, pattern: "^([0-9a-fA-F]{2})*$"}
         mode: {enum: [importing, ids, placeholder], description: Absent for a legacy wallet.}
         sections: {type: array, items: {$ref: "#/components/schemas/AccountSection"}}
+        entry_count:
+          $ref: "#/components/schemas/Uint64"
+          description: The entries of its statement from its first `enable_entry_count` on. Absent before that.
     AccountSection:
       type: object
       required: [type, hash]

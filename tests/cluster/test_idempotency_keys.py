@@ -201,6 +201,23 @@ class IdempotencyKeyTest(KeyCase):
             self.assertEqual(self.run_command("wallet", "statement", wallet=45, **{name: bound})["closing_balance"],
                              balance)
 
+    def test_entry_count_proves_a_statement_complete(self):
+        proof_file = self.create_path("json")
+
+        def read_statement():
+            return self.run_command("wallet", "statement", wallet=47, after_proof=proof_file, save_proof=proof_file)
+
+        self.run_command("wallet", "statement", wallet=47, save_proof=proof_file)
+        self.assertEqual(self.run_key_command("enable-entry-count", 47, "count")["outcome"], "applied")
+        self.assertFalse(read_statement()["is_completeness_proven"])
+        self.cluster.transfer(46, 47, 1)
+        self.run_command(*self.make_transfer(47, 1))
+        self.run_key_command("cancel", 47, "cash")
+        for entry_count in 3, 0:
+            statement = read_statement()
+            self.assertEqual((statement["entry_count"], statement["is_completeness_proven"]), (entry_count, True))
+        self.assert_audit_passes(self.cluster)
+
     def test_load_has_keys_in_each_form_over_both_protocols(self):
         for form in "treasury", "consecutive", "uuidv7", "random":
             for protocol in "binary", "http":

@@ -16,6 +16,7 @@ constexpr uint32_t key_count = 30;
 struct IdLedger {
   IdLedger() {
     std::vector<Transaction> transactions;
+    transactions.reserve(key_count);
     for (uint32_t index = 0; index < key_count; ++index) transactions.push_back(sign_payment(index, 0));
     ledger.append_block(transactions);
     state_root = ledger.committer->commit_block(1)->header.state_root;

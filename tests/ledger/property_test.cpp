@@ -92,6 +92,7 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
       {"cancel_id", {cancelled}},
       {"begin_import", {applied, unchanged}},
       {"import_ids", {applied}},
+      {"enable_entry_count", {applied}},
       {"enable_ids", {applied, unchanged}}};
   EXPECT_EQ(outcomes, expected_outcomes);
   EXPECT_EQ(skip_reasons.size(), static_cast<size_t>(get_last_enumerator(SkipReason{})) + 1);

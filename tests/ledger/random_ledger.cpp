@@ -38,9 +38,13 @@ std::vector<Account> RandomLedger::draw_accounts(uint32_t account_count) {
                .is_registrar = draw_chance(70),
                .salt = draw_chance(50) ? random_() : 0,
                .mode = draw_chance(60) ? AccountMode::legacy : AccountMode::ids};
+    if (draw_chance(5)) account.entry_count = 7;
     if (draw_chance(10)) account.used_nonces = {{2, 3}, {6, 6}};
   }
-  if (account_count > 3 && draw_chance(20)) accounts.back().mode = AccountMode::placeholder;
+  if (account_count > 3 && draw_chance(20)) {
+    accounts.back().mode = AccountMode::placeholder;
+    accounts.back().entry_count = 0;
+  }
   if (account_count > 1 && draw_chance(20)) {
     accounts[1].used_nonces.clear();
     for (Nonce index = 1; index <= nonce_range_count_max; ++index)
@@ -168,6 +172,7 @@ void RandomLedger::draw_format_2_fields(const ReferenceModel& model, AccountMode
   });
   if (draw_chance(mode == AccountMode::ids ? 75 : 20)) transaction.payment = draw_payment(model, transaction.sender);
   if (draw_chance(8)) transaction.operation = draw_chance(60) ? Operation(AbortAttempt()) : CancelId();
+  if (draw_chance(2)) transaction.operation = EnableEntryCount();
   if (draw_chance(mode == AccountMode::importing ? 50 : 3)) {
     transaction.operation = draw_import();
     transaction.payment = {replace_payment_number({}, draw_integer<uint32_t>(0, 70))};

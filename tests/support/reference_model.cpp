@@ -157,10 +157,15 @@ Hash ReferenceModel::hash_base(AccountId account_id) const {
 Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) const {
   if (account_count == 0) return {};
   if (account_count == 1) {
-    const AccountSections sections = compute_sections(first_id);
+    Bytes sections;
+    for (const AccountSection& section : compute_sections(first_id)) append_values(sections, section);
+    if (const Wallet& wallet = wallets_.at(first_id); wallet.entry_count != 0) {
+      append_values(sections, uint8_t{4},
+                    hash_values(HashDomain("proofledger entry count"), wallet.salt, wallet.entry_count));
+    }
     if (sections.empty()) return hash_base(first_id);
     return hash_values(HashDomain("proofledger extended account"), hash_base(first_id),
-                       hash_values(HashDomain("proofledger account sections"), uint8_t{0}, sections.front().hash));
+                       hash_bytes(HashDomain("proofledger account sections"), sections));
   }
   const uint32_t left_count = std::bit_floor(account_count - 1);
   return hash_values(HashDomain("proofledger merkle node"), hash_subtree(first_id, left_count),
@@ -180,6 +185,7 @@ ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainCon
   for (const Account& account : accounts) {
     Wallet wallet{account.key, account.balance, account.currency, account.is_registrar, account.salt};
     wallet.mode = account.mode;
+    wallet.entry_count = account.entry_count;
     for (Nonce nonce = 0; nonce < account.next_nonce; ++nonce) wallet.used_nonces.insert(nonce);
     for (const NonceRange& range : account.used_nonces) {
       for (Nonce nonce = range.first; nonce <= range.last; ++nonce) wallet.used_nonces.insert(nonce);
@@ -216,7 +222,7 @@ bool ReferenceModel::is_open(AccountId account_id, const PaymentAttempt& payment
 bool ReferenceModel::has_valid_ids(const Transaction& transaction) const {
   const std::string_view kind = operation_kind_names.at(transaction.operation.index());
   if (kind == "start_generation") return false;
-  if (!transaction.payment) return transaction.operation.index() <= 10;
+  if (!transaction.payment) return transaction.operation.index() <= 10 || kind == "enable_entry_count";
   const PaymentId& id = transaction.payment->id;
   if (!is_reserved(id))
     return kind != "cancel_nonces" && kind != "begin_import" && kind != "import_ids" && kind != "enable_ids";
@@ -399,12 +405,37 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
 
 Outcome ReferenceModel::execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor) {
   const Outcome outcome = apply_operation(transaction, descriptor);
+  count_entries(transaction, outcome);
   if (!transaction.payment) return outcome;
   AttemptState& state = wallets_.at(transaction.sender).attempts[*transaction.payment];
   state = transaction.payment->attempt == 65535 ? AttemptState::cancelled : AttemptState::failed;
   if (outcome == Outcome::cancelled) state = AttemptState::cancelled;
   if (outcome == Outcome::applied || outcome == Outcome::unchanged) state = AttemptState::applied;
   return outcome;
+}
+
+void ReferenceModel::count_entries(const Transaction& transaction, Outcome outcome) {
+  const Operation& operation = transaction.operation;
+  const ModelPayment payment = find_payment(transaction).value_or(ModelPayment());
+  std::set<AccountId> account_ids{transaction.sender};
+  for (const Cosignature& cosignature : payment.cosignatures) account_ids.insert(cosignature.account_id);
+  if (outcome == Outcome::applied) {
+    for (const ModelPosting& posting : payment.postings)
+      account_ids.insert(posting.credited_id.value_or(transaction.sender));
+    if (const auto* freezing = find_kind<SetFrozen>(operation)) account_ids.insert(freezing->account_id);
+    if (const auto* change = find_kind<ChangeRegistry>(operation)) {
+      for (const auto& assignments : {change->delta.grants, change->delta.revocations}) {
+        for (const RoleAssignment& assignment : assignments) {
+          if (assignment.role == Role::registrar) account_ids.insert(assignment.account_id);
+        }
+      }
+    }
+  }
+  for (const AccountId account_id : account_ids) {
+    if (!has_account(account_id)) continue;
+    uint64_t& entry_count = wallets_.at(account_id).entry_count;
+    if (entry_count != 0 || std::holds_alternative<EnableEntryCount>(operation)) ++entry_count;
+  }
 }
 
 Outcome ReferenceModel::apply_operation(const Transaction& transaction, const BlockDescriptor& descriptor) {
@@ -452,6 +483,7 @@ Account ReferenceModel::get_account(AccountId account_id) const {
   account.salt = wallet.salt;
   account.is_frozen = wallet.is_frozen;
   account.mode = wallet.mode;
+  account.entry_count = wallet.entry_count;
   set_account_nonces(account, wallet.used_nonces);
   return account;
 }

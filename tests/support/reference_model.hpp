@@ -33,6 +33,7 @@ class ReferenceModel {
   uint32_t get_account_count() const { return static_cast<uint32_t>(wallets_.size()); }
   AttemptState get_attempt_state(AccountId account_id, const PaymentAttempt& payment) const;
   IdStatus get_id_status(AccountId account_id, const PaymentId& id) const;
+  /// Without that of the entry count.
   AccountSections compute_sections(AccountId account_id) const;
   /// Lists all used nonces, and no section.
   Account get_account(AccountId account_id) const;
@@ -55,6 +56,7 @@ class ReferenceModel {
     bool is_frozen = false;
     AccountMode mode = AccountMode::legacy;
     std::map<PaymentAttempt, AttemptState> attempts;
+    uint64_t entry_count = 0;
   };
 
   bool has_account(AccountId account_id) const {
@@ -68,6 +70,7 @@ class ReferenceModel {
   bool is_valid_delta(const RegistryDelta& delta) const;
   Outcome apply_delta(const RegistryDelta& delta);
   Outcome apply_postings(const Transaction& transaction);
+  void count_entries(const Transaction& transaction, Outcome outcome);
   Hash hash_base(AccountId account_id) const;
   Hash hash_subtree(AccountId first_id, uint32_t account_count) const;
 

@@ -41,6 +41,7 @@ class IdVectorSource {
                     ImportIds{{{make_test_payment(chain_id_, importer, "customer-1").id, OriginalTransaction{0, 0}},
                                {make_test_payment(chain_id_, importer, "customer-2").id}}},
                     PaymentAttempt{replace_payment_number({}, 2)});
+    add_transaction(cosigner, EnableEntryCount(), std::nullopt);
     receipt_count_ = static_cast<uint32_t>(transactions_.size());
     for (int index = 0; index < 40; ++index) {
       add_transaction(payer, Transfer{2, 1}, make_payment(fmt::format("order/{}/fee", index)));
@@ -85,12 +86,18 @@ class IdVectorSource {
     };
     add_vector("ids and a section", true, payer);
     add_vector("importing", true, importer);
+    add_vector("entry count", true, cosigner);
+    add_vector("other entry count", false, cosigner, [](Account& account) { --account.entry_count; });
+    add_vector("entry count as a section", false, cosigner, [](Account& account) {
+      account.sections = account.list_all_sections();
+      account.entry_count = 0;
+    });
     add_vector("ids without a section", true, opened_account);
     add_vector("legacy beside accounts with sections", true, yen_account);
     add_vector("other mode", false, importer, [](Account& account) { account.mode = AccountMode::ids; });
     add_vector("omitted mode", false, opened_account, [](Account& account) { account.mode = AccountMode::legacy; });
     add_vector("omitted section", false, payer, [](Account& account) { account.sections.clear(); });
-    add_vector("other section type", false, payer, [](Account& account) { account.sections[0].type = 4; });
+    add_vector("other section type", false, payer, [](Account& account) { account.sections[0].type = 3; });
 
     const auto add_sections = [&](std::string_view name, bool is_valid, const AccountSections& sections) {
       Account account = source_.accounts[0];
@@ -137,6 +144,7 @@ class IdVectorSource {
     const auto claim_failure = [&](const std::vector<uint16_t>& revealed_attempts) {
       return [&, revealed_attempts](IdProof& proof) {
         std::vector<IdSlot> slots;
+        slots.reserve(revealed_attempts.size());
         for (const uint16_t attempt : revealed_attempts)
           slots.push_back(derive_id_slot(make_payment("corrected", attempt)));
         proof.statuses[0] = {proof.statuses[0].id, 1, AttemptState::failed};

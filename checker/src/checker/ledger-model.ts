@@ -81,6 +81,7 @@ export class LedgerModel {
       case "enable_ids":
         return advanceMode(sender, "ids");
       case "import_ids":
+      case "enable_entry_count":
       case "cancel_nonces":
       case "change_membership":
       case "salt_accounts":

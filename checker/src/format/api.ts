@@ -31,7 +31,7 @@ export type Operation =
     }
   | { kind: "set_frozen"; account_id: number; is_frozen: boolean; reference: Hex }
   | ({ kind: "change_registry" } & RegistryChange)
-  | { kind: "abort_attempt" | "cancel_id" | "begin_import" | "enable_ids" }
+  | { kind: "abort_attempt" | "cancel_id" | "begin_import" | "enable_ids" | "enable_entry_count" }
   | { kind: "import_ids"; ids: ImportedId[] };
 
 export interface ImportedId {
@@ -235,6 +235,7 @@ export interface Account {
   nonce_tree?: Hex;
   mode?: AccountMode;
   sections?: AccountSection[];
+  entry_count?: string;
 }
 
 export interface AccountSection {

@@ -142,7 +142,13 @@ export function hashAccountLeaf(baseHash: Hex, sections: AccountSection[]): Hex 
 }
 
 export function hashAccount(account: Account): Hex {
-  return hashAccountLeaf(hashAccountBase(account), account.sections ?? []);
+  const sections = [...(account.sections ?? [])];
+  if (sections.some(({ type }) => type >= 4)) throw new Error("an account lists a section of type 4 or above");
+  if (account.entry_count !== undefined) {
+    const hash = hashParts("entry count", [encodeUint64(account.salt ?? "0"), encodeUint64(account.entry_count)]);
+    sections.push({ type: 4, hash });
+  }
+  return hashAccountLeaf(hashAccountBase(account), sections);
 }
 
 export function findIdRoot(sections: AccountSection[] = []): Hex | undefined {

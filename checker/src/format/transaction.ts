@@ -33,6 +33,7 @@ export const OPERATION_KINDS: (Operation["kind"] | "start_generation")[] = [
   "import_ids",
   "enable_ids",
   "start_generation",
+  "enable_entry_count",
 ];
 /** What the outcome record of a transaction with a payment id has as its nonces. */
 const NO_NONCE = String(2n ** 64n - 1n);
@@ -118,6 +119,7 @@ function encodeOperationFields({ format, operation }: Pick<Transaction, "format"
     case "cancel_id":
     case "begin_import":
     case "enable_ids":
+    case "enable_entry_count":
       return [];
     case "import_ids":
       return [

@@ -44,6 +44,7 @@ const accountCodec = defineStructure({
   is_frozen: defineOptional(boolean),
   mode: defineOptional(defineEnumeration(accountModes)),
   sections: defineOptional(sectionsCodec),
+  entry_count: defineOptional(uint64),
 });
 export type Account = ValueOf<typeof accountCodec>;
 
@@ -99,6 +100,23 @@ export function hashAccountBase(account: Account, nonceTreeRoot: string | undefi
   }
   const ranges = account.used_nonces.map((range) => encodeValue(nonceRangeCodec, range));
   return hashBytes("account", Buffer.concat([encodeValue(accountLeafCodec, fields), ...ranges]));
+}
+
+const entryCountSectionType = 4;
+
+/** Returns `sections` with that of `entry_count`. A hash in its place would hide the count. */
+export function listAllSections({ sections = [], salt = "0", entry_count: count = "0" }: Account): AccountSection[] {
+  if (sections.some(({ type }) => type === entryCountSectionType)) {
+    throw new VerificationError(
+      "proof_invalid",
+      `sections has type ${entryCountSectionType}, which only entry_count gives`,
+    );
+  }
+  if (count === "0") return sections;
+  const hash = hashBytes("entry count", Buffer.concat([encodeValue(uint64, salt), encodeValue(uint64, count)]));
+  const laterIndex = sections.findIndex(({ type }) => type > entryCountSectionType);
+  const index = laterIndex < 0 ? sections.length : laterIndex;
+  return [...sections.slice(0, index), { type: entryCountSectionType, hash }, ...sections.slice(index)];
 }
 
 export function hashAccountLeaf(baseHash: string, sections: AccountSection[] = []): string {

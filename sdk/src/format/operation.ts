@@ -81,7 +81,7 @@ const importedIdCodec = defineStructure({
   original: defineOptional(defineStructure({ sender: uint32, nonce: uint64 })),
 });
 
-/** Kind 16, `start_generation`, has no outcome, so no client reads it. */
+/** Kind 16, `start_generation`, has no outcome, so no client reads it. It only keeps its number here. */
 export const format2OperationCodec = defineVariant({
   ...defineCommonKinds(2),
   abort_attempt: noFields,
@@ -89,6 +89,8 @@ export const format2OperationCodec = defineVariant({
   begin_import: noFields,
   import_ids: defineStructure({ ids: defineList(importedIdCodec) }),
   enable_ids: noFields,
+  start_generation: noFields,
+  enable_entry_count: noFields,
 });
 /** Only format 2 has the `currency` of an amount, and the `payment` of a cosignature. */
 export type Operation = ValueOf<typeof format2OperationCodec>;

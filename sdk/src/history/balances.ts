@@ -10,13 +10,15 @@ import type { Producer } from "../transport/producer.js";
 import { type OutcomeEntry, statementSummary, type StatementSummary } from "../transport/responses.js";
 import type { FinalAccount } from "../verification/proofs.js";
 
-/** The balance of an account after each of its entries. */
+/** The balance and the entry count of an account after each of its entries. */
 export class RunningBalance {
   constructor(
     private readonly accountId: number,
     /** The entries from this height on have been added. */
     private readonly firstHeight: number,
     public minorUnits: bigint,
+    /** Undefined if it is not known. 0 until the account enables it. */
+    public entryCount: bigint | undefined,
   ) {}
 
   /** Returns the entry's change. */
@@ -25,7 +27,19 @@ export class RunningBalance {
     const change = computeBalanceChange(entry, this.accountId);
     this.minorUnits += change;
     if (this.minorUnits < 0n) throw this.#createError(entry.height, "0 or more");
+    if (this.entryCount !== undefined && (this.entryCount > 0n || entry.operation.kind === "enable_entry_count"))
+      this.entryCount++;
     return change;
+  }
+
+  /** `account` is the verified state after the last entry. */
+  checkEntryCount({ height, entryCount }: FinalAccount): void {
+    if (this.entryCount === undefined || this.entryCount === entryCount) return;
+    throw new VerificationError(
+      "history_incomplete",
+      `the entries of account ${this.accountId} from height ${this.firstHeight} to ${height} lead to an entry count of ` +
+        `${this.entryCount}, expected ${entryCount}. A producer has omitted one; read that range again with other urls`,
+    );
   }
 
   checkClosingBalance(lastHeight: number, expected: bigint): void {

@@ -16,17 +16,19 @@ export interface Cursor extends Position {
   hashPrefix?: string;
   /** The number of the generation in which the cursor was made. */
   generation: string;
-  /** The balance at the position, which lets a resumed stream detect an omitted entry. */
-  account?: { id: number; balance: bigint };
+  /** The balance and the entry count at the position, which let a resumed stream detect an omitted entry. */
+  account?: { id: number; balance: bigint; entryCount?: bigint };
 }
 
 /** Without the account, this is the `resume_cursor` of the HTTP API. */
-const cursorPattern = /^(\d{1,15})-(\d{1,10})(?:-([0-9a-f]{16}))?(?:-g(\d{1,20}))?(?:-a(\d{1,10})-b(\d{1,20}))?$/;
+const cursorPattern =
+  /^(\d{1,15})-(\d{1,10})(?:-([0-9a-f]{16}))?(?:-g(\d{1,20}))?(?:-a(\d{1,10})-b(\d{1,20})(?:-e(\d{1,20}))?)?$/;
 
 export function parseCursor(text: string): Cursor {
-  const [, height, index, hashPrefix, generation = "0", accountId, balance] = cursorPattern.exec(text) ?? [];
+  const [, height, index, hashPrefix, generation = "0", accountId, balance, count] = cursorPattern.exec(text) ?? [];
   if (index === undefined) throw createArgumentError("cursor_invalid", "cursor", text, "the cursor of an outcome");
-  const account = balance === undefined ? undefined : { id: Number(accountId), balance: BigInt(balance) };
+  const entryCount = count === undefined ? undefined : BigInt(count);
+  const account = balance === undefined ? undefined : { id: Number(accountId), balance: BigInt(balance), entryCount };
   return { height: Number(height), index: Number(index), hashPrefix, generation, account };
 }
 
@@ -37,6 +39,7 @@ export function formatCursor({ height, index, hashPrefix, generation, account }:
     hashPrefix,
     generation === "0" ? undefined : `g${generation}`,
     account && `a${account.id}-b${account.balance}`,
+    account?.entryCount ? `e${account.entryCount}` : undefined,
   ];
   return parts.filter((part) => part !== undefined).join("-");
 }

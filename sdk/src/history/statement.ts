@@ -3,6 +3,7 @@ import { type FieldTypes, validateFields } from "../format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import type { Session } from "../session/session.js";
 import type { StatementSummary } from "../transport/responses.js";
+import type { FinalAccount } from "../verification/proofs.js";
 import { fetchSummary, RunningBalance } from "./balances.js";
 import type { Position } from "./cursor.js";
 import type { ProvenEntry } from "./outcome-page.js";
@@ -19,6 +20,11 @@ export interface StatementRange {
   throughDate?: string;
   /** @deprecated The same as `beforeTime`. */
   toTime?: Date | string;
+  /**
+   * Two verified states of the account, in place of the other ends. The statement begins after the first, and both its
+   * balances are proven. If the first has an `entryCount`, no producer can omit an entry unnoticed.
+   */
+  between?: readonly [FinalAccount, FinalAccount];
   /** The most entries in a page, from 1 to 10,000. The default is 1,000. */
   pageSize?: number;
   /** With false, entries are one producer's claims and have no `receipt`. They must still add up to the balances. */
@@ -41,6 +47,7 @@ const rangeFields: FieldTypes<StatementRange> = {
   beforeTime: ["object", "string"],
   throughDate: ["string"],
   toTime: ["object", "string"],
+  between: ["object"],
   pageSize: ["number"],
   verify: ["boolean"],
 };
@@ -60,8 +67,16 @@ export async function* readStatement(
     throw createArgumentError("option_invalid", "pageSize", pageSize, `an integer from 1 to ${pageSizeMax}`);
   }
   const reader = new PageReader(session, { account: accountId, verify, pageSize });
-  const fields = await fetchStatementFields(session, reader, accountId, range);
-  const balance = new RunningBalance(accountId, fields.from_height, BigInt(fields.opening_balance));
+  const { fields, closing } =
+    range.between === undefined
+      ? await fetchStatementFields(session, reader, accountId, range)
+      : deriveStatementFields(accountId, range.between, range);
+  const balance = new RunningBalance(
+    accountId,
+    fields.from_height,
+    BigInt(fields.opening_balance),
+    fields.from_height <= 1 ? 0n : range.between?.[0].entryCount,
+  );
   // A page waits for its successor, so that the last one follows the check of the closing balance.
   let entries: StatementPage["entries"] = [];
   let position: Position = { height: Math.max(fields.from_height, 1), index: 0 };
@@ -79,7 +94,39 @@ export async function* readStatement(
     position = page.end;
   }
   balance.checkClosingBalance(fields.to_height, BigInt(fields.closing_balance));
+  if (fields.to_height === closing.height) balance.checkEntryCount(closing);
   yield { ...fields, entries };
+}
+
+function deriveStatementFields(
+  accountId: number,
+  [opening, closing]: readonly [FinalAccount, FinalAccount],
+  range: StatementRange,
+) {
+  const hasOtherEnd = Object.entries(range).some(
+    ([name, value]) => value !== undefined && !["between", "pageSize", "verify"].includes(name),
+  );
+  if (
+    hasOtherEnd ||
+    opening.accountId !== accountId ||
+    closing.accountId !== accountId ||
+    opening.height > closing.height
+  ) {
+    throw new LedgerError(
+      "option_invalid",
+      `between must be the only bound, with two states of account ${accountId} by ascending height`,
+    );
+  }
+  const fields = {
+    account_id: accountId,
+    currency: closing.currency,
+    from_height: opening.height + 1,
+    to_height: closing.height,
+    closed: true,
+    opening_balance: String(opening.balanceMinorUnits),
+    closing_balance: String(closing.balanceMinorUnits),
+  };
+  return { fields, closing };
 }
 
 async function fetchStatementFields(session: Session, reader: PageReader, accountId: number, range: StatementRange) {
@@ -97,7 +144,8 @@ async function fetchStatementFields(session: Session, reader: PageReader, accoun
     const scope = reader.createScope();
     const account = await session.fetchAccount(scope, accountId, scope.startTimeMs);
     const summary = await fetchSummary(session, reader.createScope(), account, query);
-    if (summary !== undefined) return { account_id: accountId, currency: account.currency, ...summary };
+    if (summary !== undefined)
+      return { fields: { account_id: accountId, currency: account.currency, ...summary }, closing: account };
   }
   throw new LedgerError(
     "answer_unconfirmed",

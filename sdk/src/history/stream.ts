@@ -70,6 +70,8 @@ class OutcomeStream {
   #position: Position;
   /** The account's balance at `#position`, if it is known. */
   #balance: bigint | undefined;
+  /** Likewise its entry count. */
+  #entryCount: bigint | undefined;
 
   constructor(
     private readonly session: Session,
@@ -84,7 +86,10 @@ class OutcomeStream {
     this.#cursor = cursor === undefined ? undefined : parseCursor(cursor);
     const start = this.#cursor ?? { height: fromHeight ?? 1, index: 0 };
     this.#position = start.height === 0 ? { height: 1, index: 0 } : start;
-    if (this.#cursor?.account?.id === this.#accountId) this.#balance = this.#cursor?.account?.balance;
+    if (this.#cursor?.account?.id === this.#accountId) {
+      this.#balance = this.#cursor?.account?.balance;
+      this.#entryCount = this.#cursor?.account?.entryCount;
+    }
     this.#reader = new PageReader(session, {
       account: this.#accountId,
       verify,
@@ -122,27 +127,35 @@ class OutcomeStream {
       this.#balance = await this.#fetchOpeningBalance(account);
       // That balance precedes the block, so its earlier entries are read again, but not yielded.
       this.#position = { height: start.height, index: 0 };
+      this.#entryCount = start.height === 1 ? 0n : undefined;
     }
     const balance =
       this.#balance === undefined
         ? undefined
-        : new RunningBalance(this.#accountId as number, start.height, this.#balance);
+        : new RunningBalance(this.#accountId as number, start.height, this.#balance, this.#entryCount);
     while (this.#position.height <= lastHeight) {
       const { entries, end, hashPrefixes } = await this.#reader.readPage(this.#position, lastHeight);
       const generation = getGenerationNumber(this.session.tracker.getHead());
       const outcomes = entries.map((entry) => {
         balance?.addEntry(entry);
         const cursor = { ...getNextPosition(entry), hashPrefix: hashPrefixes.get(entry.height), generation };
-        const accountFields = balance && { id: this.#accountId as number, balance: balance.minorUnits };
+        const accountFields = balance && {
+          id: this.#accountId as number,
+          balance: balance.minorUnits,
+          entryCount: balance.entryCount,
+        };
         return { ...entry, cursor: formatCursor({ ...cursor, account: accountFields }) };
       });
-      if (end.height > lastHeight && account !== undefined)
+      if (end.height > lastHeight && account !== undefined) {
         balance?.checkClosingBalance(lastHeight, account.balanceMinorUnits);
+        balance?.checkEntryCount(account);
+      }
       this.#position = end;
       yield outcomes.filter((outcome) => comparePositions(outcome, start) >= 0);
     }
     const isAtProof = comparePositions(this.#position, { height: lastHeight + 1, index: 0 }) === 0;
     this.#balance = isAtProof && account !== undefined ? account.balanceMinorUnits : balance?.minorUnits;
+    this.#entryCount = isAtProof && account !== undefined ? account.entryCount : balance?.entryCount;
   }
 
   /** Returns undefined without an account, or if it has no proof for this token yet. */

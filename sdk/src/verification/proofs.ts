@@ -7,6 +7,7 @@ import {
   hashAccountBase,
   hashAccountLeaf,
   hashStateRoot,
+  listAllSections,
   type NonceRange,
 } from "../format/account.js";
 import { hashOutcomeRecord, type Outcome, type OutcomeProof, type Receipt } from "../format/receipt.js";
@@ -44,6 +45,8 @@ export interface FinalAccount {
   isRegistrar: boolean;
   isFrozen: boolean;
   mode: AccountMode;
+  /** The entries of its statement from its first `enableEntryCount` on, or 0 before that. */
+  entryCount: bigint;
   /** The lowest unused nonce. */
   nextNonce: bigint;
   /** The used ranges above `nextNonce`. */
@@ -123,7 +126,7 @@ export async function verifyAccountProof(
 ): Promise<FinalAccount> {
   const { account_id: accountId, account } = accountProof.proof;
   const header = await chain.verifyFinality(accountProof.finality, source);
-  const leaf = hashAccountLeaf(hashAccountBase(account, verifyNonceTree(account)), account.sections);
+  const leaf = hashAccountLeaf(hashAccountBase(account, verifyNonceTree(account)), listAllSections(account));
   verifyAccountLeaf(accountProof.proof, leaf, header);
   return {
     accountId,
@@ -135,6 +138,7 @@ export async function verifyAccountProof(
     isRegistrar: account.is_registrar,
     isFrozen: account.is_frozen ?? false,
     mode: account.mode ?? "legacy",
+    entryCount: BigInt(account.entry_count ?? 0),
     nextNonce: BigInt(account.next_nonce),
     usedNonces: account.used_nonces,
     omittedNonces: account.omitted_nonces ?? [],

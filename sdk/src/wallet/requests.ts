@@ -143,6 +143,10 @@ export function createRotation(callerRequest: RotateKeyRequest): Intent {
   return createIntent(request, { kind: "rotate_key", new_key: encodeAccountKey("newKey", request.newKey) });
 }
 
+export function createEntryCounting(callerRequest: IdempotentRequest): Intent {
+  return createIntent(copyIdempotentRequest(callerRequest, idempotentFields), { kind: "enable_entry_count" });
+}
+
 function createIntent(
   { idempotencyKey, retryFailed, replacesAttempt }: IdempotentRequest,
   operation: Operation,

@@ -25,10 +25,12 @@ import {
   copyAbortRequest,
   copyKeyRequest,
   copyPaymentRequest,
+  createEntryCounting,
   createOpening,
   createRotation,
   createTransfer,
   type KeyRequest,
+  type IdempotentRequest,
   type OpenAccountRequest,
   type PaymentRequest,
   type RotateKeyRequest,
@@ -172,6 +174,11 @@ export class Wallet {
   /** Afterwards, create a wallet with the new key's signer. It can finish unresolved payments. */
   async rotateKey(request: RotateKeyRequest): Promise<FinalOutcome> {
     return this.#executeIntent(createRotation(request));
+  }
+
+  /** Lets `readStatement` prove that it omits nothing. Verifiers before version 0.3.0 then reject the account's proofs. */
+  async enableEntryCount(request: IdempotentRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createEntryCounting(request));
   }
 
   /**

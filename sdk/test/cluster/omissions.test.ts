@@ -24,6 +24,34 @@ function removeUnusedProofs(receipts: BatchResponse): void {
   for (const row of receipts.results) row.proof_index = usedIndexes.indexOf(row.proof_index);
 }
 
+interface Fault {
+  hidesInBalances?: boolean;
+  pathPrefix?: string;
+}
+
+/** One URL omits the entries at `positions`. */
+async function createOmittingClient(
+  context: TestContext,
+  cluster: Cluster,
+  urlCount: number,
+  positions: string[],
+  fault: Fault = {},
+) {
+  const respond = async ({ forward }: MockRequest) => {
+    const page = await forward<PageJson>(cluster.listUrls()[0]);
+    const isKept = (_: unknown, index: number) =>
+      !positions.includes(formatPosition(page.outcomes?.[index] ?? assert.fail()));
+    if (page.receipts !== undefined) page.receipts.results = page.receipts.results.filter(isKept);
+    page.outcomes &&= page.outcomes.filter(isKept);
+    if (page.receipts !== undefined) removeUnusedProofs(page.receipts);
+    if (fault.hidesInBalances) page.opening_balance &&= String(BigInt(page.opening_balance) + BigInt(positions.length));
+    return page;
+  };
+  const isAffected = ({ path }: MockRequest) => path.startsWith(fault.pathPrefix ?? "/v1/outcomes");
+  const urls = await startFaultyUrls(context, cluster.listUrls()[0], { urlCount, isAffected, respond });
+  return cluster.createClient({ urls, timeoutMs: urlCount === 1 ? 5000 : 60_000 });
+}
+
 async function readEntries(client: Client, range: StatementRange = {}) {
   const entries = [];
   for await (const page of client.readStatement(account, range)) entries.push(...page.entries);
@@ -56,26 +84,9 @@ void describe("a producer that omits entries", { concurrency: true }, () => {
   after(() => cluster.stop());
 
   /** One URL omits the account's entries at `indexes`. With `hidesInBalances`, it adds their sum to the opening balance. */
-  async function createClient(
-    context: TestContext,
-    urlCount: number,
-    indexes: number[],
-    fault: { hidesInBalances?: boolean; pathPrefix?: string } = {},
-  ) {
+  async function createClient(context: TestContext, urlCount: number, indexes: number[], fault: Fault = {}) {
     const positions = indexes.map((index) => formatPosition(expected[index] ?? assert.fail()));
-    const respond = async ({ forward }: MockRequest) => {
-      const page = await forward<PageJson>(cluster.listUrls()[0]);
-      const isKept = (_: unknown, index: number) =>
-        !positions.includes(formatPosition(page.outcomes?.[index] ?? assert.fail()));
-      if (page.receipts !== undefined) page.receipts.results = page.receipts.results.filter(isKept);
-      page.outcomes &&= page.outcomes.filter(isKept);
-      if (page.receipts !== undefined) removeUnusedProofs(page.receipts);
-      if (fault.hidesInBalances) page.opening_balance &&= String(BigInt(page.opening_balance) + BigInt(indexes.length));
-      return page;
-    };
-    const isAffected = ({ path }: MockRequest) => path.startsWith(fault.pathPrefix ?? "/v1/outcomes");
-    const urls = await startFaultyUrls(context, cluster.listUrls()[0], { urlCount, isAffected, respond });
-    return cluster.createClient({ urls, timeoutMs: urlCount === 1 ? 5000 : 60_000 });
+    return createOmittingClient(context, cluster, urlCount, positions, fault);
   }
 
   const omissions = {
@@ -143,8 +154,41 @@ void describe("a producer that omits entries", { concurrency: true }, () => {
       ({ length }) => length,
       () => expected.length,
     );
-    expectKnownFailure("an account has no entry count under the state root", () => {
+    expectKnownFailure("an account that has not enabled its entry count has none", () => {
       assert.equal(result, expected.length);
     });
   });
+});
+
+test("the only URL hides no entry of an account that has an entry count", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start();
+  const [payer, wallet] = [await cluster.createWallet(4), await cluster.createWallet(account)];
+  await payer.pay({ idempotencyKey: "uncounted", recipient: account, minorUnits: 1n });
+  await wallet.enableEntryCount({ idempotencyKey: "count" });
+  const opening = await wallet.getAccount();
+  await payer.pay({ idempotencyKey: "credit", recipient: account, minorUnits: 1n });
+  await wallet.pay({ idempotencyKey: "debit", recipient: 4, minorUnits: 1n });
+  await wallet.pay({ idempotencyKey: "failure", recipient: unknownRecipient, minorUnits: 1n });
+  const between = [opening, await wallet.getAccount()] as const;
+  assert.deepEqual(
+    between.map(({ entryCount }) => entryCount),
+    [1n, 4n],
+  );
+  const outcomes = await readStream(cluster.createClient(), { account });
+  const cursor = outcomes[1]?.cursor;
+  assert.equal((await readStream(cluster.createClient(), { account, cursor })).length, 3);
+  assert.equal((await readEntries(cluster.createClient(), { between })).length, 3);
+  assert.equal((await readEntries(cluster.createClient())).length, 5);
+  await assert.rejects(readEntries(cluster.createClient(), { between, fromHeight: 1 }), { code: "option_invalid" });
+
+  for (const omitted of [outcomes.slice(2, 4), outcomes.slice(4), outcomes.slice(1)]) {
+    const client = await createOmittingClient(context, cluster, 1, omitted.map(formatPosition));
+    const error = { code: "history_incomplete", message: /entry count/ };
+    await assert.rejects(readStream(client, { account }), error);
+    await assert.rejects(readStream(client, { account, cursor }), error);
+    await assert.rejects(readEntries(client), error);
+    await assert.rejects(readEntries(client, { between }), error);
+  }
 });

@@ -34,6 +34,7 @@ BOOST_DESCRIBE_STRUCT(OriginalTransaction, (), (sender, nonce))
 BOOST_DESCRIBE_STRUCT(ImportedId, (), (id, original))
 BOOST_DESCRIBE_STRUCT(ImportIds, (), (ids))
 BOOST_DESCRIBE_STRUCT(EnableIds, (), ())
+BOOST_DESCRIBE_STRUCT(EnableEntryCount, (), ())
 
 // Format 1 lacks these fields.
 template <>
@@ -91,10 +92,11 @@ struct AccountJson {
   std::optional<bool> is_frozen;
   std::optional<AccountMode> mode;
   std::optional<AccountSections> sections;
+  std::optional<uint64_t> entry_count;
 };
 BOOST_DESCRIBE_STRUCT(AccountJson, (),
                       (key, balance, currency, is_registrar, next_nonce, used_nonces, salt, omitted_nonces, nonce_tree,
-                       is_frozen, mode, sections))
+                       is_frozen, mode, sections, entry_count))
 
 template <>
 struct JsonCodec<Account> {
@@ -104,10 +106,11 @@ struct JsonCodec<Account> {
   }
 
   static json::value write(const Account& account) {
-    return write_json(AccountJson{
-        account.key, account.balance, account.currency, account.is_registrar, account.next_nonce, account.used_nonces,
-        omit_if_unset(account.salt), omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
-        omit_if_unset(account.is_frozen), omit_if_unset(account.mode), omit_if_unset(account.sections)});
+    return write_json(AccountJson{account.key, account.balance, account.currency, account.is_registrar,
+                                  account.next_nonce, account.used_nonces, omit_if_unset(account.salt),
+                                  omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
+                                  omit_if_unset(account.is_frozen), omit_if_unset(account.mode),
+                                  omit_if_unset(account.sections), omit_if_unset(account.entry_count)});
   }
 
   static Status read(const json::value& value, const std::string& path, Account& account) {
@@ -123,7 +126,8 @@ struct JsonCodec<Account> {
                  fields.nonce_tree.value_or(Bytes()),
                  fields.is_frozen.value_or(false),
                  fields.mode.value_or(AccountMode::legacy),
-                 fields.sections.value_or(AccountSections())};
+                 fields.sections.value_or(AccountSections()),
+                 fields.entry_count.value_or(0)};
     });
   }
 };

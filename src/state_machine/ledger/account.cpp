@@ -14,13 +14,24 @@ constexpr uint8_t frozen_flag = 8;
 /// The mode takes bits 4 and 5.
 constexpr uint8_t mode_unit = 16;
 constexpr uint8_t sections_flag = 64;
+constexpr uint8_t entry_count_flag = 128;
 
 uint8_t get_flags(const Account& account) {
   const bool has_tree_fields = !account.omitted_nonces.empty() || !account.nonce_tree.empty();
   return static_cast<uint8_t>((account.is_registrar ? registrar_flag : 0) | (account.salt != 0 ? salt_flag : 0) |
                               (has_tree_fields ? nonce_tree_flag : 0) | (account.is_frozen ? frozen_flag : 0) |
                               (static_cast<uint8_t>(account.mode) * mode_unit) |
-                              (account.sections.empty() ? 0 : sections_flag));
+                              (account.sections.empty() ? 0 : sections_flag) |
+                              (account.entry_count != 0 ? entry_count_flag : 0));
+}
+
+/// A hash in place of entry_count would hide the count from a client, and keep a prover from raising it.
+Status validate_listed_sections(const Account& account) {
+  if (find_section(account.sections, entry_count_section_type)) {
+    return make_error("account_invalid", "sections has type {}, which only entry_count gives",
+                      entry_count_section_type);
+  }
+  return validate_sections(account.sections);
 }
 
 Status validate_nonce_list(const Account& account) {
@@ -44,7 +55,7 @@ Status validate_stored_account(const Account& account, bool may_omit_subtrees) {
   if (account.balance > amount_max) {
     return make_error("account_invalid", "balance {} exceeds the maximum {}", account.balance, amount_max);
   }
-  PROOFLEDGER_RETURN_IF_ERROR(validate_sections(account.sections));
+  PROOFLEDGER_RETURN_IF_ERROR(validate_listed_sections(account));
   if (account.nonce_tree.empty()) return validate_nonce_list(account);
   if (account.next_nonce != 0 || !account.used_nonces.empty() || account.omitted_nonces != std::vector{all_nonces}) {
     return make_error("account_invalid", "an account with a nonce_tree also lists nonces");
@@ -84,6 +95,7 @@ void Account::encode_to(Writer& writer) const {
     writer.write(nonce_tree);
   }
   if ((flags & sections_flag) != 0) writer.write(sections);
+  if ((flags & entry_count_flag) != 0) writer.write(entry_count);
 }
 
 void Account::decode_from(Reader& reader) {
@@ -103,6 +115,7 @@ void Account::decode_from(Reader& reader) {
     reader.read(nonce_tree);
   }
   if ((flags & sections_flag) != 0) reader.read(sections);
+  if ((flags & entry_count_flag) != 0) reader.read(entry_count);
   if (flags != get_flags(*this)) reader.fail("the flags of an account do not match its fields");
 }
 
@@ -116,7 +129,7 @@ Status validate_complete_account(const Account& account) {
 
 Status validate_proven_account(const Account& account) {
   if (account.nonce_tree.empty()) return validate_account(account);
-  PROOFLEDGER_RETURN_IF_ERROR(validate_sections(account.sections));
+  PROOFLEDGER_RETURN_IF_ERROR(validate_listed_sections(account));
   Account expected = account;
   PROOFLEDGER_RETURN_IF_ERROR(list_tree_nonces(expected));
   if (expected == account) return {};

@@ -60,15 +60,19 @@ struct Account {
   Bytes nonce_tree;
   bool is_frozen = false;
   AccountMode mode = AccountMode::legacy;
-  /// Only proofs and witnesses carry them.
+  /// Without that of entry_count. Only proofs and witnesses carry them.
   AccountSections sections;
+  /// The number of entries in the account's statement, from its first enable_entry_count on. 0 before that.
+  uint64_t entry_count = 0;
+
+  AccountSections list_all_sections() const { return add_entry_count(sections, entry_count, salt); }
 
   // Exactly one of these holds.
   bool is_nonce_used(Nonce nonce) const;
   bool is_nonce_omitted(Nonce nonce) const;
   bool is_nonce_unused(Nonce nonce) const { return !is_nonce_used(nonce) && !is_nonce_omitted(nonce); }
 
-  /// The last six fields take no bytes if they are unset, which gives the encoding of version 1.
+  /// The last seven fields take no bytes if they are unset, which gives the encoding of version 1.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
   bool operator==(const Account&) const = default;

@@ -21,6 +21,12 @@ void set_section(AccountSections& sections, uint8_t type, const std::optional<Ha
   if (hash) sections.insert(std::ranges::lower_bound(sections, type, {}, &AccountSection::type), {type, *hash});
 }
 
+AccountSections add_entry_count(AccountSections sections, uint64_t entry_count, uint64_t salt) {
+  static constexpr HashDomain count_domain("proofledger entry count");
+  if (entry_count != 0) set_section(sections, entry_count_section_type, hash_values(count_domain, salt, entry_count));
+  return sections;
+}
+
 Hash hash_sections(const AccountSections& sections) {
   static constexpr HashDomain sections_domain("proofledger account sections");
   Writer writer;

@@ -8,8 +8,9 @@
 
 namespace proofledger {
 
-/// The root of the account's id trie. The types 1 to 4 are reserved.
+/// The root of the account's id trie. The types 1 to 3 are reserved.
 inline constexpr uint8_t id_section_type = 0;
+inline constexpr uint8_t entry_count_section_type = 4;
 
 struct AccountSection {
   uint8_t type = 0;
@@ -31,6 +32,9 @@ void set_section(AccountSections& sections, uint8_t type, const std::optional<Ha
 inline AccountSections make_sections(const std::optional<Hash>& id_root) {
   return id_root ? AccountSections{{id_section_type, *id_root}} : AccountSections();
 }
+
+/// Returns `sections` with that of `entry_count`, unless it is 0. `salt` is the account's.
+AccountSections add_entry_count(AccountSections sections, uint64_t entry_count, uint64_t salt);
 
 /// `sections` must not be empty.
 Hash hash_sections(const AccountSections& sections);

@@ -31,7 +31,10 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
   PROOFLEDGER_ASSERT(versions_.find_finalized_state() == nullptr, "transactions are unfinalized");
   PROOFLEDGER_ASSERT(accounts.size() <= UINT32_MAX - records_.size(), "{} more accounts exceed the id range",
                      accounts.size());
-  for (const Account& account : accounts) records_.push_back(nonce_table_.create_record(account));
+  for (const Account& account : accounts) {
+    entry_counts_.load_count(get_account_count(), account.entry_count);
+    records_.push_back(nonce_table_.create_record(account));
+  }
   versions_.reserve_versions(std::min(records_.size() / 32, initial_version_count_max));
 }
 
@@ -42,7 +45,7 @@ StateReader AccountStore::make_reader() const {
 
 auto AccountStore::make_writer() {
   return StateWriter{[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_,
-                     registry_, ids_};
+                     registry_, ids_, entry_counts_};
 }
 
 std::optional<SkipReason> AccountStore::find_skip_reason(const Transaction& transaction,

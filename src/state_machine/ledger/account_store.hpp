@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/account_ids.hpp"
+#include "ledger/entry_counts.hpp"
 #include "ledger/executor.hpp"
 #include "ledger/transition.hpp"
 #include "ledger/version_log.hpp"
@@ -62,6 +63,7 @@ class AccountStore {
   void finalize(Height height) {
     versions_.finalize_through(height);
     ids_.finalize(height);
+    entry_counts_.finalize(height);
   }
 
   uint32_t get_account_count() const { return static_cast<uint32_t>(records_.size()); }
@@ -81,6 +83,7 @@ class AccountStore {
   }
   const NonceTable& get_nonce_table() const { return nonce_table_; }
   const AccountIds& get_ids() const { return ids_; }
+  const EntryCounts& get_entry_counts() const { return entry_counts_; }
   const VersionLog& get_versions() const { return versions_; }
 
  private:
@@ -95,6 +98,7 @@ class AccountStore {
   FlatArray<AccountRecord> records_;
   NonceTable nonce_table_;
   AccountIds ids_;
+  EntryCounts entry_counts_;
   Registry registry_;
   VersionLog versions_{records_, nonce_table_};
 };

@@ -7,6 +7,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/assert.hpp"
+#include "ledger/entry_counts.hpp"
 #include "ledger/transition.hpp"
 
 namespace proofledger {
@@ -19,6 +20,7 @@ struct StateWriter {
   NonceTable& nonce_table;
   Registry& registry;
   Ids& ids;
+  EntryCounts& entry_counts;
 };
 
 namespace application_detail {
@@ -107,6 +109,7 @@ void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockD
                       [&](AccountId account_id, const PaymentAttempt& payment, AttemptState used) {
                         state.ids.set_state(account_id, payment, used);
                       });
+  state.entry_counts.apply_outcome(transaction, outcome, descriptor.height);
   if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
     // A failed change also consumes its sequence. Otherwise anybody could replay it once its accounts exist.
     apply_registry_delta(state.registry, outcome == Outcome::applied ? change->delta : RegistryDelta());
@@ -131,6 +134,7 @@ void revert_outcome(const Transaction& transaction, Outcome outcome, const Block
   for (; !used_attempts.empty(); used_attempts.pop_back()) {
     state.ids.unset_state(used_attempts.back().first, used_attempts.back().second);
   }
+  state.entry_counts.revert_outcome(transaction, outcome);
   if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
     revert_registry_delta(state.registry, outcome == Outcome::applied ? change->delta : RegistryDelta());
   }

@@ -117,6 +117,7 @@ class CursorCommitter final : public Committer {
         [this](AccountId account_id) -> const AccountRecord& { return store_.get_record(account_id); });
     for (size_t index = 0; index < witness.accounts.size(); ++index) {
       witness.accounts[index].sections = make_sections(ids_.compute_root(witness.account_ids[index]));
+      witness.accounts[index].entry_count = store_.get_entry_counts().get_count(witness.account_ids[index]);
     }
     for (const auto& [account_id, slots] : list_witness_slots(witness.transactions, witness.account_count)) {
       witness.id_tries.push_back(encode(ids_.extract_paths(account_id, slots)));
@@ -141,6 +142,7 @@ class CursorCommitter final : public Committer {
     Account account =
         store_.get_nonce_table().export_proven_account(store_.get_finalized_record(account_id), first_nonce);
     account.sections = make_sections(ids_.get_finalized_root(account_id));
+    account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
     return {account_id, std::move(account), account_count, finalized_tree_.create_proof(store_, ids_, account_id),
             hash_registry(store_.get_finalized_registry())};
   }
@@ -237,10 +239,22 @@ class CursorCommitter final : public Committer {
       visit_used_attempts(transaction, outcome, [this](AccountId account_id, const PaymentAttempt&, AttemptState) {
         tree_.invalidate_sections(account_id);
       });
+      invalidate_entry_counts(transaction);
     });
     const uint32_t account_count = store_.get_account_count();
     if (account_count < old_account_count) tree_.invalidate_account(account_count - 1);
     for (AccountId opened = old_account_count; opened < account_count; ++opened) tree_.invalidate_account(opened);
+  }
+
+  /// A count's section also changes with the salt, so this covers every named account.
+  void invalidate_entry_counts(const Transaction& transaction) {
+    if (std::holds_alternative<EnableEntryCount>(transaction.operation)) tree_.invalidate_sections(transaction.sender);
+    if (store_.get_entry_counts().is_empty()) return;
+    visit_named_accounts(transaction, [this](AccountId account_id) {
+      if (store_.get_entry_counts().get_count(account_id) == 0) return;
+      tree_.invalidate_account(account_id);
+      tree_.invalidate_sections(account_id);
+    });
   }
 
   IdTrieView ids_;

@@ -66,7 +66,7 @@ void visit_attribute_changes(const Transaction& transaction, const Visitor& visi
       },
       [&](const OneOf<BeginImport, EnableIds> auto&) { visit(transaction.sender, Attribute::mode); },
       [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem, AbortAttempt,
-                     CancelId, ImportIds, StartGeneration> auto&) {});
+                     CancelId, ImportIds, StartGeneration, EnableEntryCount> auto&) {});
 }
 
 /// Calls `visit` with the id of each account that executing `transaction` may read or write. Ids may repeat, and the

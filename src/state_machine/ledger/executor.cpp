@@ -232,13 +232,17 @@ class SequentialExecutor final : public Executor {
   std::optional<Account> find_executed_account(AccountId account_id) const override {
     const auto pause = pause_execution();
     if (!has_account(account_id, store_.get_account_count())) return std::nullopt;
-    return store_.get_nonce_table().describe_account(store_.get_record(account_id));
+    Account account = store_.get_nonce_table().describe_account(store_.get_record(account_id));
+    account.entry_count = store_.get_entry_counts().get_count(account_id);
+    return account;
   }
 
   std::optional<Account> find_finalized_account(AccountId account_id) const override {
     const auto pause = pause_execution();
     if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
-    return store_.get_nonce_table().describe_account(store_.get_finalized_record(account_id));
+    Account account = store_.get_nonce_table().describe_account(store_.get_finalized_record(account_id));
+    account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
+    return account;
   }
 
   uint32_t begin_snapshot() override {

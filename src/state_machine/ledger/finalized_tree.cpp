@@ -26,13 +26,15 @@ FinalizedTree::Update FinalizedTree::create_update(const StateTree& tree, const 
   std::vector<bool> is_listed(roots.size());
   const auto list_subtree = [&](AccountId account_id) {
     const uint32_t index = account_id / subtree_account_count;
-    if (is_listed[index]) return;
+    if (index >= roots.size() || is_listed[index]) return;
     is_listed[index] = true;
     update.changed_roots.emplace_back(index, roots[index]);
   };
   AccountId next_account_id = executed.results.initial_account_count;
   get_executed_span(executed).visit_outcomes([&](const Transaction& transaction, Outcome outcome) {
     visit_modified_accounts(transaction, outcome, list_subtree);
+    // A failure changes the entry counts of its cosigners, which need not exist.
+    for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) list_subtree(cosignature.account_id);
     if (opens_account(transaction, outcome)) list_subtree(next_account_id++);
   });
   return update;
@@ -59,7 +61,10 @@ std::vector<Hash> FinalizedTree::create_proof(const AccountStore& store, const I
   std::vector<Hash> leaves(records.size());
   hash_account_records(records, store.get_nonce_table(), leaves);
   for (uint32_t index = 0; index < leaves.size(); ++index) {
-    leaves[index] = hash_leaf(leaves[index], make_sections(ids.get_finalized_root(first_id + index)));
+    const AccountSections sections =
+        add_entry_count(make_sections(ids.get_finalized_root(first_id + index)),
+                        store.get_entry_counts().get_finalized_count(first_id + index), records[index]->salt);
+    leaves[index] = hash_leaf(leaves[index], sections);
   }
 
   std::vector<Hash> siblings;

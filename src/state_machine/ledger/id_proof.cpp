@@ -18,6 +18,7 @@ void visit_proven_attempts(const IdStatus& status, const Visitor& visit) {
 
 Hash compute_base_hash(Account account) {
   account.sections.clear();
+  account.entry_count = 0;
   return hash_accounts({&account, 1}).front();
 }
 
@@ -28,7 +29,7 @@ Status check_leaf(const IdProof& proof, const Hash& state_root) {
   }
   if (proof.account) {
     PROOFLEDGER_RETURN_IF_ERROR(validate_proven_account(*proof.account));
-    if (!proof.account->sections.empty() || compute_base_hash(*proof.account) != proof.base_hash) {
+    if (!proof.account->list_all_sections().empty() || compute_base_hash(*proof.account) != proof.base_hash) {
       return make_error("id_proof_invalid", "account does not match base_hash and sections");
     }
   }
@@ -70,7 +71,7 @@ IdProof make_id_proof(AccountProof account_proof, std::vector<IdStatus> statuses
   IdProof proof{.account_id = account_proof.account_id,
                 .statuses = std::move(statuses),
                 .base_hash = compute_base_hash(account_proof.account),
-                .sections = account_proof.account.sections,
+                .sections = account_proof.account.list_all_sections(),
                 .id_trie = std::move(id_trie),
                 .account_count = account_proof.account_count,
                 .siblings = std::move(account_proof.siblings),

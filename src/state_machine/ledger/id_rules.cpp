@@ -35,7 +35,7 @@ bool has_valid_id(const Transaction& transaction) {
       [&](const ImportIds&) { return is_reserved_id(id) && id != begin_import_id && id != enable_ids_id; },
       [](const CancelNonces&) { return false; },
       [&](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem,
-                      SetFrozen, ChangeRegistry, AbortAttempt, CancelId, StartGeneration> auto&) {
+                      SetFrozen, ChangeRegistry, AbortAttempt, CancelId, StartGeneration, EnableEntryCount> auto&) {
         return !is_reserved_id(id);
       });
 }

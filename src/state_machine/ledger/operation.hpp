@@ -195,6 +195,12 @@ struct EnableIds {
   bool operator==(const EnableIds&) const = default;
 };
 
+/// Makes the sender's leaf count the entries of its statement, from this one on. Verifiers before version 0.3.0 reject
+/// such a leaf.
+struct EnableEntryCount {
+  bool operator==(const EnableEntryCount&) const = default;
+};
+
 // Decoders apply these limits.
 Status check_size_limits(const AtomicTransfer& transfer);
 Status check_size_limits(const Issue& issuance);
@@ -207,22 +213,22 @@ Status check_size_limits(const ChangeRegistry& change);
 using Operation =
     std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, Boxed<AtomicTransfer>,
                  Boxed<Issue>, Boxed<Redeem>, SetFrozen, Boxed<ChangeRegistry>, AbortAttempt, CancelId, BeginImport,
-                 Boxed<ImportIds>, EnableIds, Boxed<StartGeneration>>;
+                 Boxed<ImportIds>, EnableIds, Boxed<StartGeneration>, EnableEntryCount>;
 
 /// By index of the alternative.
 inline constexpr auto operation_kind_names = std::to_array<std::string_view>(
     {"transfer", "open_account", "rotate_key", "cancel_nonces", "change_membership", "salt_accounts", "atomic_transfer",
      "issue", "redeem", "set_frozen", "change_registry", "abort_attempt", "cancel_id", "begin_import", "import_ids",
-     "enable_ids", "start_generation"});
+     "enable_ids", "start_generation", "enable_entry_count"});
 static_assert(operation_kind_names.size() == std::variant_size_v<Operation>);
 
 /// Lets one handler take several kinds, but only those that it lists.
 template <typename Kind, typename... Kinds>
 concept OneOf = (std::same_as<Kind, Kinds> || ...);
 
-/// The kinds that change only the sender's ids or its mode.
+/// The kinds that change only the sender's sections or its mode.
 template <typename Kind>
-concept IdMaintenance = OneOf<Kind, AbortAttempt, CancelId, BeginImport, ImportIds, EnableIds>;
+concept IdMaintenance = OneOf<Kind, AbortAttempt, CancelId, BeginImport, ImportIds, EnableIds, EnableEntryCount>;
 
 /// Calls the handler that accepts the unboxed kind of `operation`. No handler may accept an unconstrained `auto`.
 template <typename... Handlers>

@@ -15,6 +15,7 @@ PinnedState::PinnedState(const AccountStore& store, const CurrencyTotals& supply
       account_count_(store.get_finalized_account_count()),
       saved_bits_(account_count_ / 64 + 1),
       buckets_(account_count_ / bucket_account_count + 1),
+      entry_counts_(store.get_entry_counts().get_finalized_counts()),
       totals_(std::make_shared<Totals>(Totals{.expected = supply})) {}
 
 void PinnedState::save_overwritten_accounts() {
@@ -46,6 +47,9 @@ AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
   chunk.records.reserve(end - begin);
   while (!saved_accounts_.empty() && saved_accounts_.begin()->first < end) {
     chunk.accounts.insert(chunk.accounts.end(), saved_accounts_.extract(saved_accounts_.begin()));
+  }
+  while (!entry_counts_.empty() && entry_counts_.begin()->first < end) {
+    chunk.entry_counts.insert(chunk.entry_counts.end(), entry_counts_.extract(entry_counts_.begin()));
   }
   for (AccountId account_id = begin; account_id < end; ++account_id) {
     if (end - account_id > prefetch_batch_size) prefetch_address(&store_.get_record(account_id) + prefetch_batch_size);
@@ -83,6 +87,7 @@ std::vector<Account> PinnedState::expand_chunk(Chunk chunk) {
     account.omitted_nonces.clear();
     account.nonce_tree.clear();
   }
+  for (const auto& [account_id, count] : chunk.entry_counts) accounts[account_id - chunk.first_id].entry_count = count;
   return accounts;
 }
 

@@ -36,6 +36,7 @@ class PinnedState {
     std::vector<AccountRecord> records;
     std::map<AccountId, Account> accounts;
     std::vector<SavedCounters> counters;
+    EntryCounts::Counts entry_counts;
   };
 
   struct Totals {
@@ -56,6 +57,8 @@ class PinnedState {
   std::vector<std::deque<SavedCounters>> buckets_;
   /// The accounts that had a nonce set, or of which an Attribute changed.
   std::map<AccountId, Account> saved_accounts_;
+  /// Those of the unread accounts.
+  EntryCounts::Counts entry_counts_;
   /// Used only by the chunks' readers.
   std::shared_ptr<Totals> totals_;
 };

@@ -29,7 +29,10 @@ class PartialState {
         siblings_(witness.state_siblings),
         registry_(witness.registry.value_or(Registry())),
         omitted_registry_hash_(witness.registry ? std::nullopt : witness.registry_hash) {
-    for (const Account& account : witness.accounts) records_.push_back(nonce_table_.create_record(account));
+    for (const Account& account : witness.accounts) {
+      entry_counts_.load_count(account_ids_[records_.size()], account.entry_count);
+      records_.push_back(nonce_table_.create_record(account));
+    }
   }
 
   ExecutionResult execute(const Transaction& transaction, const BlockDescriptor& descriptor,
@@ -42,7 +45,7 @@ class PartialState {
     const ExecutionResult result =
         evaluate_transaction(transaction, context, {find, nonce_table_, registry_, get_state});
     if (const auto* outcome = std::get_if<Outcome>(&result)) {
-      apply_outcome(transaction, *outcome, descriptor, StateWriter{find, nonce_table_, registry_, ids_});
+      apply_outcome(transaction, *outcome, descriptor, StateWriter{find, nonce_table_, registry_, ids_, entry_counts_});
       if (opens_account(transaction, *outcome)) {
         records_.push_back(make_opened_record(transaction, descriptor, account_count_));
         account_ids_.push_back(account_count_++);
@@ -97,6 +100,9 @@ class PartialState {
         segment, nonce_table_,
         [this](AccountId account_id) -> const AccountRecord& { return *find_record(account_id); });
     ids_.export_ids(segment);
+    for (size_t index = 0; index < segment.accounts.size(); ++index) {
+      segment.accounts[index].entry_count = entry_counts_.get_count(segment.account_ids[index]);
+    }
     export_witness_registry(registry_, compute_registry_hash(), segment);
   }
 
@@ -109,7 +115,8 @@ class PartialState {
     for (const AccountId account_id : account_ids) records.push_back(find_record(account_id));
     std::vector<Hash> leaves(records.size());
     hash_account_records(records, nonce_table_, leaves);
-    extend_leaves(account_ids, leaves);
+    for (size_t index = 0; index < leaves.size(); ++index)
+      extend_leaf(account_ids[index], *records[index], leaves[index]);
     tree.update_leaves(account_ids, leaves);
   }
 
@@ -125,15 +132,15 @@ class PartialState {
  private:
   std::vector<Hash> compute_leaves() const {
     std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
-    extend_leaves(account_ids_, leaves);
+    for (size_t index = 0; index < leaves.size(); ++index)
+      extend_leaf(account_ids_[index], records_[index], leaves[index]);
     return leaves;
   }
 
-  /// Replaces the base hashes of the accounts by their leaves.
-  void extend_leaves(std::span<const AccountId> account_ids, std::span<Hash> leaves) const {
-    for (size_t index = 0; index < leaves.size(); ++index) {
-      leaves[index] = hash_leaf(leaves[index], ids_.get_sections(account_ids[index]));
-    }
+  /// Replaces the base hash of the account in `leaf` by its leaf.
+  void extend_leaf(AccountId account_id, const AccountRecord& record, Hash& leaf) const {
+    leaf = hash_leaf(leaf,
+                     add_entry_count(ids_.get_sections(account_id), entry_counts_.get_count(account_id), record.salt));
   }
 
   std::optional<Hash> compute_registry_hash() const {
@@ -160,6 +167,7 @@ class PartialState {
   std::vector<AccountRecord> records_;
   NonceTable nonce_table_;
   PartialIds ids_;
+  EntryCounts entry_counts_;
   std::span<const Hash> siblings_;
   Registry registry_;
   std::optional<Hash> omitted_registry_hash_;

@@ -67,7 +67,7 @@ std::vector<Hash> hash_accounts(std::span<const Account> accounts) {
   for (const Account& account : accounts) records.push_back(nonce_table.create_record(account));
   std::vector<Hash> leaves = hash_account_records(records, nonce_table);
   for (size_t index = 0; index < leaves.size(); ++index) {
-    leaves[index] = hash_leaf(leaves[index], accounts[index].sections);
+    leaves[index] = hash_leaf(leaves[index], accounts[index].list_all_sections());
   }
   return leaves;
 }

@@ -88,22 +88,25 @@ StateTree::StateTree(const AccountStore& store, const IdTrieView& ids)
 void StateTree::invalidate_all_accounts() {
   dirty_buckets_.resize(get_level_width(store_.get_account_count(), bucket_level));
   std::iota(dirty_buckets_.begin(), dirty_buckets_.end(), 0);
-  for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) {
-    sections_.set_sections(account_id, make_sections(ids_.compute_root(account_id)));
-  }
+  for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) update_sections(account_id);
 }
 
-void StateTree::update_sections() {
+void StateTree::update_dirty_sections() {
   std::vector<AccountId> account_ids = std::exchange(dirty_section_accounts_, {});
   sort_by_integer_key(std::span(account_ids), std::identity());
   remove_adjacent_duplicates(account_ids);
-  for (const AccountId account_id : account_ids) {
-    sections_.set_sections(account_id, make_sections(ids_.compute_root(account_id)));
-  }
+  for (const AccountId account_id : account_ids) update_sections(account_id);
+}
+
+void StateTree::update_sections(AccountId account_id) {
+  const uint64_t entry_count = store_.get_entry_counts().get_count(account_id);
+  // The account may have been removed, but has no count then.
+  const uint64_t salt = entry_count != 0 ? store_.get_record(account_id).salt : 0;
+  sections_.set_sections(account_id, add_entry_count(make_sections(ids_.compute_root(account_id)), entry_count, salt));
 }
 
 Hash StateTree::update_root() {
-  update_sections();
+  update_dirty_sections();
   const uint32_t account_count = store_.get_account_count();
   for (uint32_t level = bucket_level; level <= root_level; ++level) {
     levels_[level].resize(get_level_width(account_count, level));

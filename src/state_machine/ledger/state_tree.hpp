@@ -33,7 +33,8 @@ class StateTree {
   std::span<const Hash> get_level(uint32_t level) const { return levels_[level].get_span(); }
 
  private:
-  void update_sections();
+  void update_dirty_sections();
+  void update_sections(AccountId account_id);
   /// Rehashes the paths of the unsorted buckets `indexes` up to `top_level`, and leaves there the indexes at that
   /// level.
   void update_paths(std::vector<uint32_t>& indexes, uint32_t top_level);

@@ -60,6 +60,7 @@ bool has_valid_fields(const Transaction& transaction, const TransitionContext& c
       },
       [&](const ImportIds&) { return transaction.payment && is_valid_import(transaction, sender, state); },
       [](const StartGeneration&) { return false; },
+      [&](const EnableEntryCount&) { return transaction.format != TransactionFormat::version_1; },
       [](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, SetFrozen, ChangeRegistry> auto&) {
         return true;
       });
@@ -240,9 +241,8 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
       [&](const SetFrozen& freezing) { return evaluate_freezing(transaction.sender, freezing, state); },
       [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context); },
-      [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ImportIds, StartGeneration> auto&) {
-        return Outcome::applied;
-      },
+      [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ImportIds, StartGeneration,
+                     EnableEntryCount> auto&) { return Outcome::applied; },
       [](const AbortAttempt&) { return Outcome::aborted; }, [](const CancelId&) { return Outcome::cancelled; },
       [&](const BeginImport&) { return evaluate_mode_change(transaction.sender, AccountMode::importing, state); },
       [&](const EnableIds&) { return evaluate_mode_change(transaction.sender, AccountMode::ids, state); });

@@ -8,6 +8,7 @@
 #include "files/output_file.hpp"
 #include "files/text_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "wallet/completeness_check.hpp"
 #include "wallet/statement_balances.hpp"
 #include "wallet/statement_check.hpp"
 
@@ -40,6 +41,8 @@ struct StatementSource {
   StatementQuery query;
   StatementFormatter formatter;
   std::optional<Amount> proven_opening_balance;
+  /// Set if the statement lies between two proofs with an entry count.
+  std::optional<CompletenessCheck> completeness;
 };
 
 /// A query's end is an inclusive height or an exclusive time. --to includes a height or a date, and excludes a time.
@@ -64,11 +67,20 @@ uint32_t choose_page_size(uint32_t entry_count, std::chrono::nanoseconds duratio
   return static_cast<uint32_t>(std::clamp<int64_t>(scaled_count, first_page_entry_count / 2, page_entry_count_max));
 }
 
+Status prove_completeness(Client& client, CompletenessCheck& check) {
+  while (const std::optional<OutcomesQuery> query = check.get_next_query()) {
+    PROOFLEDGER_RETURN_IF_ERROR(client.fetch_outcomes(*query).and_then(
+        [&](const OutcomesAnswer& answer) { return check.add_receipts(answer); }));
+  }
+  return check.check_completeness();
+}
+
 /// Passes each checked entry to `on_entry`, and returns the summary.
 Result<boost::json::object> read_statement(const StatementSource& source, const EntryHandler& on_entry) {
   const WalletSession& session = source.session;
   StatementQuery query = source.query;
   StatementCheck check(query.account_id);
+  std::optional<CompletenessCheck> completeness = source.completeness;
   Result<StatementAnswer> page;
   std::optional<CoveringRange> covering_range;
   uint64_t estimated_time_count = 0;
@@ -78,13 +90,17 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
     PROOFLEDGER_RETURN_IF_ERROR(page);
     query.entry_count_max = choose_page_size(query.entry_count_max, std::chrono::steady_clock::now() - start_time);
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
-    for (const StatementEntry& entry : page->entries) PROOFLEDGER_RETURN_IF_ERROR(on_entry(entry));
+    for (const StatementEntry& entry : page->entries) {
+      if (completeness) completeness->add_entry(entry.entry);
+      PROOFLEDGER_RETURN_IF_ERROR(on_entry(entry));
+    }
     if (page->covering_range) covering_range = page->covering_range;
     estimated_time_count += std::ranges::count_if(
         page->entries, [](const StatementEntry& entry) { return entry.entry.time_range.has_value(); });
     query.cursor = page->next_cursor;
   } while (query.cursor);
 
+  if (completeness) PROOFLEDGER_RETURN_IF_ERROR(prove_completeness(*session.client, *completeness));
   PROOFLEDGER_RETURN_IF_ERROR(session.client->check_chain());
   const bool ends_at_proof = page->last_height == session.state.height;
   ProvenBalances proven{source.proven_opening_balance};
@@ -102,6 +118,7 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
                               {"closing_balance", session.format_amount(page->closing_balance)},
                               {"is_opening_balance_proven", proven.opening_balance.has_value()},
                               {"is_closing_balance_proven", ends_at_proof},
+                              {"is_completeness_proven", completeness.has_value()},
                               {"entry_count", check.get_entry_count()}};
   if (!*is_confirmed) {
     summary["has_unconfirmed_balance"] = true;
@@ -170,6 +187,13 @@ Status apply_opening_proof(const std::filesystem::path& path, StatementSource& s
   if (!answer) return make_error(answer.error().code, "--after-proof {}: {}", path.string(), answer.error().message);
   source.query.from = RangeBound{RangeBound::Unit::height, answer->finality.headers.front().height + 1};
   source.proven_opening_balance = answer->proof.account.balance;
+  const FinalAccount& closing = source.session.state;
+  const RangeBound end = source.query.to.value_or(RangeBound());
+  const bool ends_at_proof = end.unit == RangeBound::Unit::height && end.value == closing.height;
+  if (answer->proof.account.entry_count != 0 && ends_at_proof &&
+      answer->finality.headers.front().height <= closing.height) {
+    source.completeness.emplace(*answer, *closing.proof);
+  }
   return {};
 }
 

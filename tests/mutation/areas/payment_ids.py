@@ -7,6 +7,7 @@ MODES = DIRECTORY + "id_rules.hpp"
 TRANSITION = DIRECTORY + "transition.cpp"
 WITNESS = DIRECTORY + "partial_ids.cpp"
 PROOF = DIRECTORY + "id_proof.cpp"
+COMPLETENESS = "src/clients/wallet/completeness_check.cpp"
 
 
 def select_test(suite, name):
@@ -80,4 +81,11 @@ MUTATIONS = [
     disable_condition("id-proof-base-hash", PROOF, "compute_base_hash(*proof.account) != proof.base_hash", ID_PROOFS),
     disable_condition("id-proof-successor", PROOF, "status.state == AttemptState::failed", ID_PROOFS),
     Mutation("id-proof-unused", PROOF, " || status.attempt == 0", " || true", ID_PROOFS),
+    disable_condition("entry-count-hidden", DIRECTORY + "account.cpp",
+                      "find_section(account.sections, entry_count_section_type)",
+                      select_test("EntryCount", "WitnessCannotReplaceTheCountByItsHash")),
+    disable_condition("entry-count-receipts", COMPLETENESS, "receipt_count_ != expected_count_",
+                      [Test("wallet_tests", "CompletenessCheckTest.RejectsOmissionsThatCancelOut")]),
+    disable_condition("entry-count-distinct", COMPLETENESS, "position < next_position_",
+                      [Test("wallet_tests", "CompletenessCheckTest.RejectsARepeatedOrForeignReceipt")]),
 ]
