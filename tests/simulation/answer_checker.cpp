@@ -1,5 +1,6 @@
 #include "simulation/answer_checker.hpp"
 
+#include "api/payment_status.hpp"
 #include "simulation/operation_generator.hpp"
 
 namespace proofledger {
@@ -181,6 +182,9 @@ void AnswerChecker::check_answer(NodeId peer, const QueryResponse& response) {
   } else if (const auto* statement = std::get_if<StatementAnswer>(answer)) {
     check_height("a statement", statement->last_height);
     get_ledger().check_statement(get_statement_account(response.request_id), *statement);
+  } else if (const auto* payments = std::get_if<PaymentsAnswer>(answer)) {
+    check_height("a look-up of ids", payments->transactions.finalized_height);
+    check_payments(peer, *payments, payments_queries_.at(response.request_id));
   } else if (const auto* outcomes = std::get_if<OutcomesAnswer>(answer)) {
     check_height("a page of outcomes", outcomes->finalized_height);
     check_dates(peer, *outcomes);
@@ -191,7 +195,39 @@ void AnswerChecker::check_answer(NodeId peer, const QueryResponse& response) {
   }
 }
 
+void AnswerChecker::check_payments(NodeId peer, const PaymentsAnswer& answer, const PaymentsQuery& query) const {
+  const Height height = answer.transactions.finalized_height;
+  PROOFLEDGER_CHECK(
+      answer.id_proof && verify_id_proof(answer.id_proof->proof, get_ledger().get_header(height).state_root),
+      "{} gave no valid id proof for height {}", format_node_id(peer), height);
+  const std::vector<PaymentStatus> claims = classify_payments(query.account_id, query.ids, answer.transactions);
+  for (size_t index = 0; index < claims.size(); ++index) {
+    const IdStatus expected = get_ledger().get_ids().get_status(query.account_id, query.ids[index], height);
+    PROOFLEDGER_CHECK(read_id_status(answer.id_proof->proof, expected.id) == expected &&
+                          claims[index].state == expected.state && claims[index].attempt == expected.attempt,
+                      "{} gave a wrong status of an id of account {} at height {}, expected attempt {} {}",
+                      format_node_id(peer), query.account_id, height, expected.attempt,
+                      get_attempt_state_name(expected.state));
+  }
+}
+
+std::optional<PaymentsQuery> AnswerChecker::draw_payments_query() {
+  const std::vector<const Submission*>& submissions = cluster_.get_workload().get_submissions();
+  if (!cluster_.get_workload().has_keyed_accounts() || submissions.empty()) return std::nullopt;
+  const Transaction& chosen = random_.draw_element(submissions)->transaction;
+  if (!chosen.payment) return std::nullopt;
+  std::set ids{chosen.payment->id};
+  // The latest ones are pending, or have just become final.
+  for (const Submission* recent : std::span(submissions).last(std::min<size_t>(submissions.size(), 50))) {
+    if (recent->transaction.payment) ids.insert(recent->transaction.payment->id);
+  }
+  return PaymentsQuery{chosen.sender, {ids.begin(), ids.end()}, ProofScope::all_ids};
+}
+
 Query AnswerChecker::draw_query() {
+  if (const std::optional<PaymentsQuery> query = draw_payments_query()) {
+    return payments_queries_[floors_.size() - 1] = *query;
+  }
   const Height height = random_.draw_between(1, std::max<Height>(1, get_ledger().get_height()));
   const std::vector<Query> queries{StatusQuery{},
                                    LookupQuery{unused_key},

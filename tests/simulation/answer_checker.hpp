@@ -40,10 +40,13 @@ class AnswerChecker final : public TransportHandler {
   void send_requests();
   Transaction draw_transaction();
   Query draw_query();
+  /// Returns nothing unless a random one of the workload's submissions has an id.
+  std::optional<PaymentsQuery> draw_payments_query();
   /// Returns the final outcome of `key`, if any, after checking it against the permanent refusals.
   const LedgerChecker::FinalOutcome* observe_outcome(const TransactionKey& key);
   void check_refusal(NodeId peer, const Refusal& refusal);
   void check_answer(NodeId peer, const QueryResponse& response);
+  void check_payments(NodeId peer, const PaymentsAnswer& answer, const PaymentsQuery& query) const;
   void check_dates(NodeId peer, const OutcomesAnswer& answer);
 
   Runtime runtime_;
@@ -66,6 +69,8 @@ class AnswerChecker final : public TransportHandler {
   std::map<Hash, RefusalReason> permanent_refusals_;
   std::set<Hash> executed_hashes_;
   std::map<Height, uint64_t> ledger_times_ms_;
+  /// By request id.
+  std::map<uint64_t, PaymentsQuery> payments_queries_;
 };
 
 }  // namespace proofledger

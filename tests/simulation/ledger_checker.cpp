@@ -38,12 +38,12 @@ void LedgerChecker::replay_block(const BlockHeader& header, const BlockPtr& bloc
 
 void LedgerChecker::check_submission(const Submission& submission) const {
   const auto [sender, nonce, payment] = submission.get_key();
-  const FinalOutcome* outcome = find_outcome(sender, nonce, nonce);
-  if (const auto entry = payment_outcomes_.find(submission.get_key()); entry != payment_outcomes_.end())
-    outcome = &entry->second;
-  PROOFLEDGER_CHECK(outcome != nullptr && outcome->record == submission.record && outcome->height == submission.height,
-                    "the receipt of sender {} with nonce {} at height {} differs from the replay", sender, nonce,
-                    submission.height);
+  const auto has_receipt = [&](const auto* outcome) {
+    return outcome != nullptr && outcome->record == submission.record && outcome->height == submission.height;
+  };
+  PROOFLEDGER_CHECK(
+      payment ? has_receipt(ids_.find_attempt(sender, *payment)) : has_receipt(find_outcome(sender, nonce, nonce)),
+      "the receipt of sender {} with nonce {} at height {} differs from the replay", sender, nonce, submission.height);
 }
 
 const LedgerChecker::FinalOutcome* LedgerChecker::find_outcome(AccountId sender, Nonce first_nonce,
@@ -55,11 +55,9 @@ const LedgerChecker::FinalOutcome* LedgerChecker::find_outcome(AccountId sender,
 }
 
 void LedgerChecker::record_outcome(const Transaction& transaction, const OutcomeRecord& record, Height height) {
+  ids_.add_outcome(transaction, record, height);
   if (transaction.payment) {
-    const auto [entry, is_new] =
-        payment_outcomes_.try_emplace(get_transaction_key(transaction), FinalOutcome{record, height});
-    PROOFLEDGER_CHECK(is_new, "an attempt of sender {} has outcomes at the heights {} and {}", record.sender,
-                      entry->second.height, height);
+    ++payment_outcome_count_;
     return;
   }
   const FinalOutcome* earlier = find_outcome(record.sender, record.first_nonce, record.last_nonce);
@@ -120,7 +118,8 @@ void LedgerChecker::check_state(Height height) const {
     const Account account = ledger_.executor->find_finalized_account(account_id).value();
     PROOFLEDGER_CHECK(account.balance == expected.balance, "account {} has {} at height {}, expected {}", account_id,
                       account.balance, height, expected.balance);
-    PROOFLEDGER_CHECK(account.is_frozen == expected.is_frozen && account.is_registrar == expected.is_registrar,
+    PROOFLEDGER_CHECK(account.is_frozen == expected.is_frozen && account.is_registrar == expected.is_registrar &&
+                          account.mode == expected.mode,
                       "the flags of account {} at height {} differ from the model", account_id, height);
     totals[account.currency] += account.balance;
   }

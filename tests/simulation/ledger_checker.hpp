@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "simulation/id_checker.hpp"
 #include "simulation/simulated_client.hpp"
 #include "support/reference_model.hpp"
 #include "support/test_ledger.hpp"
@@ -17,14 +18,15 @@ class LedgerChecker {
   Height get_height() const { return headers_.size() - 1; }
   const BlockHeader& get_header(Height height) const { return headers_.at(height); }
   /// Returns the number of transactions that consumed a nonce or an attempt.
-  size_t get_outcome_count() const { return outcomes_.size() + payment_outcomes_.size(); }
+  size_t get_outcome_count() const { return outcomes_.size() + payment_outcome_count_; }
 
-  /// Checks that `block` is validly signed and yields `header`, that no nonce is consumed twice, that outcomes,
+  /// Checks that `block` is validly signed and yields `header`, that no nonce or id is used twice, that outcomes,
   /// accounts and registry equal the model's, and that the balances sum to each supply.
   void replay_block(const BlockHeader& header, const BlockPtr& block);
   /// Checks that the receipt of `submission` is the one outcome of its nonce.
   void check_submission(const Submission& submission) const;
   const ReferenceModel& get_model() const { return model_; }
+  const IdChecker& get_ids() const { return ids_; }
   bool has_applied_kind(std::string_view name) const { return applied_kinds_.contains(name); }
 
   /// Statements can be checked for the accounts below this id.
@@ -55,8 +57,8 @@ class LedgerChecker {
   std::vector<std::map<OutcomePosition, Account>> histories_;
   /// By sender and last nonce.
   std::map<TransactionKey, FinalOutcome> outcomes_;
-  /// Of the transactions with an id, by the sender's attempt.
-  std::map<TransactionKey, FinalOutcome> payment_outcomes_;
+  IdChecker ids_;
+  size_t payment_outcome_count_ = 0;
 };
 
 }  // namespace proofledger

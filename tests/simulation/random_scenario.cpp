@@ -64,6 +64,7 @@ void enable_sharding(ClusterOptions& options, SeededRandom& random) {
 
 void enable_keys(ClusterOptions& options, SeededRandom& random) {
   options.keyed_account_count = 4;
+  options.has_importer = true;
   ProducerSettings& producer = options.settings.producer;
   producer.id_buffer_mib = draw_choice(random, {0, 0, 1});
   producer.id_cache_mib = draw_choice(random, {0, 1});

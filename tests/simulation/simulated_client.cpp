@@ -1,5 +1,6 @@
 #include "simulation/simulated_client.hpp"
 
+#include "ledger/attempt.hpp"
 #include "simulation/check.hpp"
 
 namespace proofledger {
@@ -24,7 +25,8 @@ const Submission& SimulatedClient::submit(const Transaction& transaction) {
   const TimePoint now = runtime_.scheduler.get_time();
   Submission& submission = submissions_.emplace_back(Submission{transaction, hash_transaction(transaction), now, now});
   unresolved_.emplace(submission.get_key(), &submission);
-  if (transaction.payment) payment_keys_[submission.transaction_hash] = submission.get_key();
+  if (transaction.format == TransactionFormat::version_2)
+    transactions_by_hash_[submission.transaction_hash] = &submission.transaction;
   return submission;
 }
 
@@ -80,14 +82,24 @@ void SimulatedClient::handle_refusal(NodeId peer, const Refusal& refusal) {
   }
 }
 
-std::optional<TransactionKey> SimulatedClient::find_payment_key(const ReceiptNotice& receipt,
-                                                                const OutcomeRecord& record) const {
-  if (const auto entry = payment_keys_.find(record.transaction_hash); entry != payment_keys_.end())
+const Transaction* SimulatedClient::find_transaction(const ReceiptNotice& receipt, const OutcomeRecord& record) const {
+  if (const auto entry = transactions_by_hash_.find(record.transaction_hash); entry != transactions_by_hash_.end())
     return entry->second;
-  for (const Transaction& other : receipt.other_transactions) {
-    if (hash_transaction(other) == record.transaction_hash) return get_transaction_key(other);
+  const auto other = std::ranges::find(receipt.other_transactions, record.transaction_hash, hash_transaction);
+  return other != receipt.other_transactions.end() ? &*other : nullptr;
+}
+
+void SimulatedClient::resolve_submissions(const TransactionKey& first_key, const TransactionKey& last_key,
+                                          const OutcomeRecord& record, Height height) {
+  const auto begin = unresolved_.lower_bound(first_key);
+  const auto end = unresolved_.upper_bound(last_key);
+  for (auto entry = begin; entry != end; ++entry) {
+    Submission& submission = *entry->second;
+    submission.record = record;
+    submission.height = height;
+    submission.latency = runtime_.scheduler.get_time() - submission.submit_time;
   }
-  return std::nullopt;
+  unresolved_.erase(begin, end);
 }
 
 void SimulatedClient::handle_receipt(NodeId peer, const ReceiptNotice& receipt) {
@@ -97,17 +109,16 @@ void SimulatedClient::handle_receipt(NodeId peer, const ReceiptNotice& receipt) 
         return verify_outcome_inclusion(proof);
       });
   PROOFLEDGER_CHECK(status, "a receipt from {} does not verify: {}", format_node_id(peer), status.error().message);
+  const Height height = proof.finality.headers.front().height;
   for (const OutcomeRecord& record : proof.records) {
-    const auto payment_key = record.first_nonce == no_nonce ? find_payment_key(receipt, record) : std::nullopt;
-    const auto begin = unresolved_.lower_bound(payment_key.value_or(TransactionKey{record.sender, record.first_nonce}));
-    const auto end = unresolved_.upper_bound(payment_key.value_or(TransactionKey{record.sender, record.last_nonce}));
-    for (auto entry = begin; entry != end; ++entry) {
-      Submission& submission = *entry->second;
-      submission.record = record;
-      submission.height = proof.finality.headers.front().height;
-      submission.latency = runtime_.scheduler.get_time() - submission.submit_time;
-    }
-    unresolved_.erase(begin, end);
+    resolve_submissions({record.sender, record.first_nonce}, {record.sender, record.last_nonce}, record, height);
+    const Transaction* transaction = find_transaction(receipt, record);
+    if (transaction == nullptr) continue;
+    visit_used_attempts(*transaction, record.outcome,
+                        [&](AccountId account_id, const PaymentAttempt& payment, AttemptState) {
+                          const TransactionKey key{account_id, no_nonce, payment};
+                          resolve_submissions(key, key, record, height);
+                        });
   }
 }
 

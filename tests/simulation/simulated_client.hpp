@@ -18,7 +18,7 @@ struct Submission {
   Hash transaction_hash;
   TimePoint submit_time;
   TimePoint retry_time;
-  /// From the verified receipt of whichever transaction consumed the nonce.
+  /// From the verified receipt of whichever transaction consumed the nonce or attempt.
   std::optional<OutcomeRecord> record;
   Height height = 0;
   Duration latency{};
@@ -51,8 +51,11 @@ class SimulatedClient final : public TransportHandler {
   void send_due_submissions();
   void handle_refusal(NodeId peer, const Refusal& refusal);
   void handle_receipt(NodeId peer, const ReceiptNotice& receipt);
-  /// Returns the key of the transaction with an id that has `record`, if this client knows it.
-  std::optional<TransactionKey> find_payment_key(const ReceiptNotice& receipt, const OutcomeRecord& record) const;
+  /// Returns null unless the transaction of `record` has format 2 and is this client's, or is in `receipt`.
+  const Transaction* find_transaction(const ReceiptNotice& receipt, const OutcomeRecord& record) const;
+  /// Gives the unresolved submissions from `first_key` to `last_key` their receipt.
+  void resolve_submissions(const TransactionKey& first_key, const TransactionKey& last_key, const OutcomeRecord& record,
+                           Height height);
 
   Runtime runtime_;
   const EpochPlan& plan_;
@@ -61,7 +64,8 @@ class SimulatedClient final : public TransportHandler {
   std::map<NodeId, TimePoint> throttle_ends_;
   std::deque<Submission> submissions_;
   std::multimap<TransactionKey, Submission*> unresolved_;
-  std::map<Hash, TransactionKey> payment_keys_;
+  /// The submitted transactions of format 2.
+  std::map<Hash, const Transaction*> transactions_by_hash_;
   std::map<RefusalReason, uint64_t> refusal_counts_;
 };
 

@@ -4,8 +4,10 @@ namespace proofledger {
 namespace {
 
 std::vector<Account> make_genesis_accounts(const ClusterOptions& options) {
-  std::vector<Account> accounts = make_test_accounts(options.account_count + options.keyed_account_count);
-  for (Account& account : std::span(accounts).last(options.keyed_account_count)) account.mode = AccountMode::ids;
+  std::vector<Account> accounts =
+      make_test_accounts(options.account_count + options.keyed_account_count + (options.has_importer ? 1 : 0));
+  for (Account& account : std::span(accounts).subspan(options.account_count, options.keyed_account_count))
+    account.mode = AccountMode::ids;
   return accounts;
 }
 
@@ -17,7 +19,8 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       deployment_{chain_.get_context(), genesis_accounts_, options.settings},
       simulator_(options.seed),
       checker_(simulator_, deployment_, members_),
-      workload_(simulator_, deployment_.plan, options.client_count, options.keyed_account_count) {
+      workload_(simulator_, deployment_.plan, options.client_count,
+                {options.account_count, options.keyed_account_count, options.has_importer}) {
   get_network().default_link_settings = options.links;
   get_network().add_observer([this](const SentMessage& message) {
     std::erase_if(message_triggers_, [&](const auto& trigger) {

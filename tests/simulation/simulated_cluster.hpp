@@ -28,6 +28,8 @@ struct ClusterOptions {
   uint32_t client_count = 3;
   /// Further accounts in mode `ids`. If there are any, they send half of the workload, with idempotency keys.
   uint32_t keyed_account_count = 0;
+  /// One more account, which imports keys and then joins the keyed ones.
+  bool has_importer = false;
 };
 
 using MessageFilter = std::function<bool(const SentMessage&)>;

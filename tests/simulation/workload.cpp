@@ -5,12 +5,13 @@
 
 namespace proofledger {
 
-Workload::Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count, uint32_t keyed_account_count)
+Workload::Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count,
+                   const KeyedAccounts& keyed_accounts)
     : simulator_(simulator),
       chain_(plan.get_chain(0)),
       random_(simulator.get_random().draw_uint64()),
-      next_nonces_(chain_.genesis.account_count - keyed_account_count),
-      keyed_account_count_(keyed_account_count) {
+      next_nonces_(keyed_accounts.first_id),
+      keyed_load_(chain_.chain_id, keyed_accounts, random_, std::bind_front(&Workload::submit_signed, this)) {
   for (uint32_t index = 0; index < client_count; ++index) {
     SimulatedHost& host = simulator.add_host({NodeRole::client, index});
     host.start([&plan](Runtime& runtime) { return std::make_unique<SimulatedClient>(runtime, plan); });
@@ -29,7 +30,7 @@ const Submission& Workload::submit_transfer(AccountId sender, AccountId recipien
 }
 
 const Submission& Workload::submit_payment(AccountId sender, std::string_view key, const Transfer& transfer) {
-  return submit_attempt(sender, make_test_payment(chain_.chain_id, sender, key), transfer);
+  return keyed_load_.submit_attempt(sender, make_test_payment(chain_.chain_id, sender, key), transfer);
 }
 
 const Submission& Workload::submit_membership_change(MembershipChange change) {
@@ -60,7 +61,7 @@ void Workload::schedule_next_transaction() {
 }
 
 void Workload::generate_transaction() {
-  if (keyed_account_count_ != 0 && random_.draw_chance(50)) return generate_payment();
+  if (keyed_load_.has_accounts() && random_.draw_chance(50)) return keyed_load_.generate_payment(options_);
   const auto sender = static_cast<AccountId>(
       random_.draw_chance(options_.hot_sender_percent) ? 0 : random_.draw_index(next_nonces_.size()));
   const Nonce nonce = next_nonces_[sender];
@@ -74,33 +75,15 @@ void Workload::generate_transaction() {
   if (random_.draw_chance(options_.resubmission_percent)) resubmit(*random_.draw_element(submissions_));
 }
 
-void Workload::generate_payment() {
-  const auto sender = static_cast<AccountId>(next_nonces_.size() + (random_.draw_chance(options_.hot_sender_percent)
-                                                                        ? 0
-                                                                        : random_.draw_index(keyed_account_count_)));
-  // Keys that end with a number share slots.
-  const std::string key = fmt::format("invoice-{}{}", key_count_++, random_.draw_chance(75) ? "a" : "");
-  Transfer transfer = draw_transfer();
-  transfer.amount = random_.draw_chance(options_.business_failure_percent) ? amount_max : 1 + (transfer.amount % 100);
-  submit_payment(sender, key, transfer);
-  if (random_.draw_chance(options_.duplicate_percent)) submit_payment(sender, key, transfer);
-  if (random_.draw_chance(options_.conflict_percent)) submit_payment(sender, key, draw_transfer());
-  if (random_.draw_chance(options_.resubmission_percent)) resubmit(*random_.draw_element(submissions_));
-}
-
-const Submission& Workload::submit_attempt(AccountId sender, const PaymentAttempt& payment, const Transfer& transfer) {
-  const Transaction transaction = sign_test_format_2(
-      chain_.chain_id,
-      {.sender = sender, .nonce = no_nonce, .expiry_height = UINT64_MAX, .operation = transfer, .payment = payment});
+const Submission& Workload::submit_signed(const Transaction& transaction) {
   return *submissions_.emplace_back(&random_.draw_element(clients_)->submit(transaction));
 }
 
 void Workload::resubmit(const Submission& earlier) {
   if (!earlier.record) return;
   const Transaction& transaction = earlier.transaction;
-  if (std::optional<PaymentAttempt> payment = transaction.payment) {
-    if (earlier.record->outcome != Outcome::applied && random_.draw_chance(50)) ++payment->attempt;
-    submit_attempt(transaction.sender, *payment, draw_transfer());
+  if (transaction.format == TransactionFormat::version_2) {
+    keyed_load_.resubmit(earlier);
   } else if (random_.draw_chance(50)) {
     submit(transaction.sender, transaction.nonce, transaction.operation);
   } else {
@@ -142,7 +125,7 @@ const Submission& Workload::submit(AccountId sender, Nonce nonce, Operation oper
   }
   const Transaction transaction = cosign_test_transaction(
       chain_.chain_id, {.sender = sender, .nonce = nonce, .expiry_height = UINT64_MAX, .operation = operation});
-  return *submissions_.emplace_back(&random_.draw_element(clients_)->submit(transaction));
+  return submit_signed(transaction);
 }
 
 }  // namespace proofledger

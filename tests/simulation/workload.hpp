@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/simulated_client.hpp"
+#include "simulation/keyed_load.hpp"
 #include "simulator/simulator.hpp"
 
 namespace proofledger {
@@ -22,13 +22,16 @@ struct WorkloadOptions {
   unsigned resubmission_percent = 3;
   /// Those of draw_currency_operation(). An AnswerChecker grants the roles that they need.
   unsigned currency_operation_percent = 0;
+  // The next two are shares of the load of KeyedAccounts.
+  unsigned deal_percent = 15;
+  unsigned format_2_nonce_percent = 10;
 };
 
 /// Generates open-loop load and spreads it over the clients.
 class Workload {
  public:
-  /// Adds `client_count` client hosts. They never crash. The last `keyed_account_count` accounts have mode `ids`.
-  Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count, uint32_t keyed_account_count = 0);
+  /// Adds `client_count` client hosts. They never crash.
+  Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count, const KeyedAccounts& keyed_accounts);
 
   /// Replaces the current load. A rate of 0 stops it.
   void set_options(const WorkloadOptions& options);
@@ -41,14 +44,14 @@ class Workload {
   const Submission& cancel_membership_change() { return submit(0, change_nonce_, CancelNonces{change_nonce_}); }
 
   const std::vector<const Submission*>& get_submissions() const { return submissions_; }
+  bool has_keyed_accounts() const { return keyed_load_.has_accounts(); }
   size_t count_unresolved() const;
   uint64_t count_refusals(RefusalReason reason) const;
 
  private:
   void schedule_next_transaction();
   void generate_transaction();
-  void generate_payment();
-  const Submission& submit_attempt(AccountId sender, const PaymentAttempt& payment, const Transfer& transfer);
+  const Submission& submit_signed(const Transaction& transaction);
   void resubmit(const Submission& earlier);
   Operation draw_operation(AccountId sender);
   Transfer draw_transfer();
@@ -63,8 +66,7 @@ class Workload {
   std::vector<SimulatedClient*> clients_;
   std::vector<Nonce> next_nonces_;
   Nonce change_nonce_ = 0;
-  uint32_t keyed_account_count_;
-  uint64_t key_count_ = 0;
+  KeyedLoad keyed_load_;
   std::vector<const Submission*> submissions_;
 };
 

@@ -21,11 +21,12 @@ CURRENCY = select_test("Attempt", "SignedCurrencyMustBeThatOfTheAccounts")
 NEVER_BOTH = select_test("AccountMode", "WalletAcceptsFormat1OrIdsButNeverBoth")
 WHOLE_IMPORT = select_test("AccountMode", "ImportUsesAllItsIdsOrNone")
 RESERVED_ID = select_test("AccountMode", "OnlyItsOwnKindUsesAReservedId")
+SIMULATION = [Test("simulation_tests", "KeyedLoadTest.ConflictingAttemptsPayOnceWhileLeadersCrash")]
 ID_PROOFS = [Test("vectors_tests", "TestVectors.IdProofsHaveThePublishedValidity")]
 
 MUTATIONS = [
     disable_condition("id-used", RULES, "state.get_attempt_state(account_id, payment) != AttemptState::unused",
-                      APPLIES_ONCE),
+                      APPLIES_ONCE + SIMULATION),
     Mutation("id-after-applied", RULES, "!= AttemptState::failed", "== AttemptState::unused", APPLIES_ONCE),
     Mutation("id-after-unused", RULES, "!= AttemptState::failed", "== AttemptState::applied",
              select_test("Attempt", "FailureUsesItsAttemptAndOpensOnlyTheNext")),
@@ -37,7 +38,7 @@ MUTATIONS = [
                       select_test("Attempt", "FailureOfTheLastAttemptCancelsTheId")),
     disable_condition("id-cosigner-of-failure", ATTEMPT, "outcome != Outcome::applied", COSIGNER_ID),
     Mutation("id-cosigner-unused", ATTEMPT, "if (cosignature.payment) visit", "if (false) visit", COSIGNER_ID),
-    Mutation("id-cosigner-open", RULES, "return Outcome::cosigner_id_used;", "", COSIGNER_ID),
+    Mutation("id-cosigner-open", RULES, "return Outcome::cosigner_id_used;", "", COSIGNER_ID + SIMULATION),
     Mutation("id-cosigner-sender", TRANSITION, "entry.account_id != transaction.sender", "true", COSIGNER_LIST),
     Mutation("id-cosigner-reserved", TRANSITION, "is_reserved_id(entry.payment->id)", "false", COSIGNER_LIST),
     Mutation("id-cosigner-repeated", TRANSITION, "std::greater_equal()", "std::greater()", COSIGNER_LIST),
