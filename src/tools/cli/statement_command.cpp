@@ -43,6 +43,8 @@ struct StatementSource {
   std::optional<Amount> proven_opening_balance;
   /// Set if the statement lies between two proofs with an entry count.
   std::optional<CompletenessCheck> completeness;
+  /// Set if the opening and the closing proof have the same height.
+  bool opens_at_latest_proof = false;
 };
 
 /// A query's end is an inclusive height or an exclusive time. --to includes a height or a date, and excludes a time.
@@ -67,6 +69,17 @@ uint32_t choose_page_size(uint32_t entry_count, std::chrono::nanoseconds duratio
   return static_cast<uint32_t>(std::clamp<int64_t>(scaled_count, first_page_entry_count / 2, page_entry_count_max));
 }
 
+/// A saved proof can still be the latest. Producers refuse the empty range after it, and both its balances are proven.
+Result<StatementAnswer> fetch_page(const StatementSource& source, const StatementQuery& query) {
+  const FinalAccount& state = source.session.state;
+  if (!source.opens_at_latest_proof) return source.session.client->fetch_statement(query);
+  return StatementAnswer{.currency = state.currency.code,
+                         .first_height = state.height + 1,
+                         .last_height = state.height,
+                         .opening_balance = state.account.balance,
+                         .closing_balance = state.account.balance};
+}
+
 Status prove_completeness(Client& client, CompletenessCheck& check) {
   while (const std::optional<OutcomesQuery> query = check.get_next_query()) {
     PROOFLEDGER_RETURN_IF_ERROR(client.fetch_outcomes(*query).and_then(
@@ -86,7 +99,7 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
   uint64_t estimated_time_count = 0;
   do {
     const auto start_time = std::chrono::steady_clock::now();
-    page = session.client->fetch_statement(query);
+    page = fetch_page(source, query);
     PROOFLEDGER_RETURN_IF_ERROR(page);
     query.entry_count_max = choose_page_size(query.entry_count_max, std::chrono::steady_clock::now() - start_time);
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
@@ -190,6 +203,7 @@ Status apply_opening_proof(const std::filesystem::path& path, StatementSource& s
   const FinalAccount& closing = source.session.state;
   const RangeBound end = source.query.to.value_or(RangeBound());
   const bool ends_at_proof = end.unit == RangeBound::Unit::height && end.value == closing.height;
+  source.opens_at_latest_proof = ends_at_proof && answer->finality.headers.front().height == closing.height;
   if (answer->proof.account.entry_count != 0 && ends_at_proof &&
       answer->finality.headers.front().height <= closing.height) {
     source.completeness.emplace(*answer, *closing.proof);
