@@ -58,7 +58,9 @@ comparison up to `lock_height`, so it is the highest *finality* certificate.
 ## The default placeholder count
 
 A constant fails when one backup is restored twice: the second generation skips the same range, and reuses the ids that were opened after the first.
-Nothing on the restored disks knows of them. Only the clock has moved, so the count grows by 10 a second of the state's age. That term ends at 2^20 or
+Nothing on the restored disks knows of them. Only the clock has moved, so the count grows by 10 a second of the state's age. A model tester then opened 401 wallets in the 7 s between two restores,
+and a lost address got a new owner. So the term also has 100 times the root of the age in milliseconds, which is steep while restores follow each other quickly.
+No default is exact, and a relative count misled that tester even when given by hand, so `--highest-wallet-id` takes the absolute id. The term ends at 2^21 or
 the ledger's size, or a month-old copy of a development cluster would need 2.5 GB for each holder.
 
 | `--placeholder-count` | `cluster recover`, three runs, s | A holder's resident memory, MB |

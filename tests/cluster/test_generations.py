@@ -48,6 +48,13 @@ class GenerationTest(RestoreTestCase):
         self.assertEqual(self.cluster.transfer(1, carol["address"], "5.00")["outcome"], "applied")
         self.assert_audit_passes(self.cluster)
 
+    def test_highest_wallet_id_covers_the_placeholders_of_a_lost_generation(self):
+        self.restore_and_recover(placeholder_count=1000)
+        alice = self.open_wallet("alice")
+        self.restore_and_recover(placeholder_count=1000, highest_wallet_id=alice["wallet"])
+        self.assertEqual(int(self.open_wallet("bob")["wallet"]), int(alice["wallet"]) + 1)
+        self.assert_wallet_is_unpayable(alice)
+
     def test_abandoned_opening_in_a_backup_takes_no_lost_address(self):
         self.open_wallet("bob")
         self.cluster.stop()

@@ -308,11 +308,21 @@ TEST_F(GenerationDraftTest, DefaultPlaceholderCountGrowsWithTheLedgerAndTheAgeOf
   get_inventory(0).final_timestamp_ms = wall_time_ms;
   EXPECT_EQ(get_start().placeholder_count, 65'536U);
   get_inventory(0).final_timestamp_ms -= 3'600'000;
-  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000);
+  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000 + 189'736);
   get_inventory(1).account_count = 40'000'000;
-  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000 + 5'000'000);
+  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000 + 189'736 + 5'000'000);
   get_inventory(1).account_count = UINT32_MAX;
   EXPECT_EQ(get_start().placeholder_count, placeholder_count_max);
+}
+
+TEST_F(GenerationDraftTest, HighestAccountIdIsCoveredFromTheSmallestReportedState) {
+  for (uint32_t index = 0; index < 4; ++index) get_inventory(index).account_count = 5000 + index;
+  choices = {.placeholder_count = 10, .highest_account_id = 4999};
+  EXPECT_EQ(get_start().placeholder_count, 10U);
+  choices.highest_account_id = 5999;
+  EXPECT_EQ(get_start().placeholder_count, 1000U);
+  choices.highest_account_id = 5000 + placeholder_count_max;
+  EXPECT_EQ(get_error_code(create_draft()), "recovery_invalid");
 }
 
 TEST_F(GenerationDraftTest, SecondRestoreOfAnOldBackupSkipsMoreIdsThanTheFirst) {

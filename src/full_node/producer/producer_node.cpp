@@ -270,7 +270,12 @@ uint64_t ProducerNode::adopt_generation_start(const StartGeneration& operation) 
 }
 
 HolderInventory ProducerNode::collect_inventory(Height final_height) {
-  return {.account_count = pipeline_.get_executor().get_account_count(),
+  finish_running_block();
+  // The recovery may drop the tail, with the accounts that it opens.
+  const Height height = pipeline_.get_finalized_height();
+  const bool has_tail = pipeline_.get_executed_height() > height;
+  return {.account_count = has_tail ? pipeline_.get_block(height + 1).executed->results.initial_account_count
+                                    : pipeline_.get_executor().get_account_count(),
           .finalized_generation = pipeline_.get_executor().get_finalized_registry().get_generation(),
           .pending_start = ordering_.get_generation_guard().find_pending_start(),
           .stored_blocks = block_scanner_.list_stored_blocks(final_height)};

@@ -34,6 +34,7 @@ struct RecoveryOptions {
   std::string expected_digest;
   std::optional<View> view_floor;
   std::optional<uint32_t> placeholder_count;
+  std::optional<uint32_t> highest_wallet_id;
   std::string kept_ordering_id;
   bool declares_loss = false;
   uint32_t survey_seconds = 20;
@@ -104,7 +105,9 @@ Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const Recove
   PROOFLEDGER_RETURN_IF_ERROR(certificates);
   const auto tips = fetch_stored_tips(options, session.genesis->chain_id);
   PROOFLEDGER_RETURN_IF_ERROR(tips);
-  GenerationChoices choices{.placeholder_count = options.placeholder_count, .declares_loss = options.declares_loss};
+  GenerationChoices choices{.placeholder_count = options.placeholder_count,
+                            .declares_loss = options.declares_loss,
+                            .highest_account_id = options.highest_wallet_id};
   if (!options.kept_ordering_id.empty()) {
     const auto ordering_id = parse_fixed_hex<Hash>(options.kept_ordering_id);
     if (!ordering_id) return make_error("usage_invalid", "--keep-block: {}", ordering_id.error().message);
@@ -146,8 +149,8 @@ boost::json::object describe_chain(const StoredChain& chain) {
 void append_generation(CommandOutput& output, const GenerationStart& start, const RecoveryReview& review) {
   const StoredChain& kept = *review.kept_chain;
   output.text += fmt::format(
-      "It starts generation {}: blocks above height {} may have been lost, and {} account ids are skipped. That must "
-      "cover every account that a lost block has opened.\n",
+      "It starts generation {}: blocks above height {} may have been lost, and {} account ids are skipped. They must "
+      "reach the highest id ever issued, which a draft with --highest-wallet-id ensures.\n",
       start.generation.number, start.generation.lock_height, start.placeholder_count);
   if (!kept.holders.empty()) {
     output.text += fmt::format("It keeps {} transactions in the stored blocks {} to {}, which have no certificate.\n",
@@ -284,6 +287,11 @@ struct CommandBuilder {
                     "Account ids to skip if blocks may be lost (default: from the ledger's size and age)")
         ->transform(make_decimal_range(0, placeholder_count_max))
         ->type_name("N");
+    command
+        .add_option("--highest-wallet-id", options->highest_wallet_id,
+                    "The highest id ever issued; new wallets get higher ones if blocks may be lost")
+        ->transform(make_decimal_range(0, UINT32_MAX - 1))
+        ->type_name("ID");
     command
         .add_option("--keep-block", options->kept_ordering_id,
                     "Ordering id of the last stored block to keep (default: the newest)")

@@ -1,5 +1,6 @@
 #include "governance/recovery_generation.hpp"
 
+#include <cmath>
 #include <map>
 #include <ranges>
 
@@ -8,12 +9,13 @@
 namespace proofledger {
 namespace {
 
-// The terms of the default placeholder count. The last one grows with the age of the restored state, so that a second
+// The terms of the default placeholder count. The last two grow with the age of the restored state, so that a second
 // restore of one backup also skips the accounts that were opened after the first. See journal/generations.md.
 constexpr uint64_t placeholder_count_min = uint64_t{1} << 16;
 constexpr uint64_t accounts_per_placeholder = 8;
 constexpr uint64_t milliseconds_per_placeholder = 100;
-constexpr uint64_t age_placeholder_count_max = uint64_t{1} << 20;
+constexpr double placeholders_per_root_millisecond = 100;
+constexpr uint64_t age_placeholder_count_max = uint64_t{1} << 21;
 
 struct ReportedBlock {
   BlockKey parent;
@@ -86,10 +88,28 @@ uint32_t derive_placeholder_count(const ReportedRecovery& reported) {
     final_time_ms = std::max(final_time_ms, report.state.holder.final_timestamp_ms);
   }
   const uint64_t time_ms = reported.recovery.view_floor * milliseconds_per_view;
-  const uint64_t age_count = (time_ms - std::min(time_ms, final_time_ms)) / milliseconds_per_placeholder;
+  const uint64_t age_ms = time_ms - std::min(time_ms, final_time_ms);
+  const uint64_t age_count =
+      (age_ms / milliseconds_per_placeholder) +
+      static_cast<uint64_t>(placeholders_per_root_millisecond * std::sqrt(static_cast<double>(age_ms)));
   const uint64_t count = placeholder_count_min + (account_count / accounts_per_placeholder) +
                          std::min(age_count, std::max(age_placeholder_count_max, account_count));
   return static_cast<uint32_t>(std::min<uint64_t>(count, placeholder_count_max));
+}
+
+// The kept chain has at least the accounts of any honest holder's finalized state.
+Result<uint32_t> count_missing_accounts(const ReportedRecovery& reported, uint32_t highest_account_id) {
+  uint32_t account_count = UINT32_MAX;
+  for (const auto& [report, signature] : reported.reports) {
+    if (report.node.role != NodeRole::producer) continue;
+    account_count =
+        std::min(account_count, std::max(report.state.holder.account_count, reported.chain.genesis.account_count));
+  }
+  if (highest_account_id < account_count) return 0;
+  if (highest_account_id - account_count < placeholder_count_max) return highest_account_id - account_count + 1;
+  return make_error("recovery_invalid",
+                    "a holder has {} accounts, and a generation adds at most {}, which does not reach account {}",
+                    account_count, placeholder_count_max, highest_account_id);
 }
 
 /// Returns the reported starts that no holder has finalized. If a kept block has replaced the governance keys, their
@@ -164,6 +184,11 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
   }
   start.generation.number = reported.recovery.view_floor;
   start.placeholder_count = choices.placeholder_count.value_or(start.placeholder_count);
+  if (choices.highest_account_id) {
+    const Result<uint32_t> missing_count = count_missing_accounts(reported, *choices.highest_account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(missing_count);
+    start.placeholder_count = std::max(start.placeholder_count, *missing_count);
+  }
   return start;
 }
 

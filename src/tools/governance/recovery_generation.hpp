@@ -23,6 +23,8 @@ struct GenerationChoices {
   std::optional<Hash> kept_ordering_id;
   /// Blocks of any height may be lost whatever the reports show, as after a rollback of every disk.
   bool declares_loss = false;
+  /// The highest account id that was ever issued. It raises the placeholder count until that covers it.
+  std::optional<uint32_t> highest_account_id;
 };
 
 /// Stored blocks that lead from the recovery's locked block, or from another chain, to `tip`.
