@@ -136,7 +136,7 @@ TEST_F(PayoutFileTest, RefusesARepeatedIdAcrossChunks) {
 
 TEST_F(PayoutFileTest, RefusesIdsThatSpreadsheetsRewrite) {
   for (const std::string& id : std::vector<std::string>{"1002", "00123", "-5", "12.50", "1,234", "1.23E+15", "12e5",
-                                                        "31.01.2027", "'=a", "a\tb", std::string(256, 'a')})
+                                                        "31.01.2027", "'=a", "a\tb", "#N/A", std::string(256, 'a')})
     EXPECT_THAT(read_rows("id;recipient;amount\n" + id + ";2;1", 1, 100), StartsWith("error id_invalid")) << id;
   for (const std::string& id : std::vector<std::string>{"2027-0001", "E2E", "e5", "#1002", "=a", std::string(255, 'a')})
     EXPECT_EQ(read_rows("id;recipient;amount\n" + id + ";2;1", 1, 100), id + ">2:100");
@@ -147,6 +147,11 @@ TEST_F(PayoutFileTest, TemplateGivesDifferentFieldsDifferentKeys) {
   const std::string header = "period,Employee,recipient,amount\n";
   EXPECT_EQ(read_rows(header + "2027-01,007/a,2,1", 1, 100), "salary-2027-01/007/a>2:100");
   EXPECT_THAT(read_rows(header + "2027/01,a,2,1", 1, 100), HasSubstr("contains the separator \"/\""));
+  for (const char* employee : {"007", "7"})
+    EXPECT_EQ(read_rows(header + "2027-01," + employee + ",2,1", 1, 100), "salary-2027-01/7>2:100");
+  EXPECT_EQ(read_rows(header + "2027-01,000,2,1", 1, 100), "salary-2027-01/0>2:100");
+  EXPECT_THAT(read_rows(header + "2027-01,1234567890123456,2,1", 1, 100), HasSubstr("over 15 digits"));
+  EXPECT_THAT(read_rows(header + "2027-01,#REF!,2,1", 1, 100), HasSubstr("error value"));
   EXPECT_THAT(read_rows(header + "2027-01,,2,1", 1, 100), HasSubstr("is empty"));
   EXPECT_THAT(read_rows(header + "2027-01,1.2E+15,2,1", 1, 100), HasSubstr("scientific notation"));
   profile.id_template = "{period}--{employee}";

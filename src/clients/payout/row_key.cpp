@@ -9,6 +9,8 @@ namespace proofledger {
 namespace {
 
 constexpr std::string_view number_characters = "0123456789.,' ";
+/// Spreadsheets round longer numbers.
+constexpr size_t exact_digit_count_max = 15;
 
 /// Also true for grouped digits and for dates such as 31.01.2027.
 bool is_unsigned_number(std::string_view text) {
@@ -23,6 +25,16 @@ bool is_scientific_number(std::string_view text) {
   const size_t offset = text.find_first_of("eE");
   return offset != std::string_view::npos && is_integer_or_decimal(text.substr(0, offset)) &&
          is_integer_or_decimal(text.substr(offset + 1));
+}
+
+/// Returns true for what a spreadsheet shows in place of a value, such as #N/A, #DIV/0! or #NAME?.
+bool is_error_value(std::string_view text) {
+  return text.starts_with('#') &&
+         (text.ends_with('!') || text.ends_with('?') || text.ends_with("/A") || text.ends_with('#'));
+}
+
+bool has_only_digits(std::string_view text) {
+  return text.find_first_not_of("0123456789") == std::string_view::npos;
 }
 
 tl::unexpected<Error> make_key_error(std::string_view key, std::string_view cause) {
@@ -76,7 +88,7 @@ Result<KeyTemplate> KeyTemplate::parse_text(std::string_view text) {
 Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fields) const {
   std::string key = literals_.front();
   for (size_t index = 0; index < columns_.size(); ++index) {
-    const std::string_view field = fields[index];
+    std::string_view field = fields[index];
     const std::string& separator = literals_[index + 1];
     const auto make_field_error = [&](std::string_view cause) {
       return make_error("id_invalid", "{} {} {}", escape_field(columns_[index]), quote_field(field), cause);
@@ -84,6 +96,13 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
     if (field.empty()) return make_field_error("is empty, but the row's id needs it");
     if (field.find('+') != std::string_view::npos && is_scientific_number(field))
       return make_field_error("is in scientific notation, which may have lost digits");
+    if (is_error_value(field)) return make_field_error("is a spreadsheet's error value");
+    // A spreadsheet drops leading zeros, and the file must have the same ids afterwards.
+    if (has_only_digits(field)) {
+      field.remove_prefix(std::min(field.find_first_not_of('0'), field.size() - 1));
+      if (field.size() > exact_digit_count_max)
+        return make_field_error("has over 15 digits, which a spreadsheet rounds; add a letter to it");
+    }
     const size_t field_offset = key.size();
     key.append(field).append(separator);
     if (index + 1 < columns_.size() && key.find(separator, field_offset) != field_offset + field.size())
