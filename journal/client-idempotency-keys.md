@@ -47,3 +47,10 @@ Two limits have no fix with nonces:
 
 `bench --rate 3000 --seconds 2 --exchange-every 9` on four producers and four validators applied 6,000 of 6,000 transfers with each form of keys, over both protocols.
 The p99 was 127 to 142 ms in the binary protocol and 150 to 164 ms over HTTP, with nonces (136 and 158 ms) inside those ranges. That is one run each, on a shared machine, and no capacity test.
+
+## Attempt ids came back
+
+Deleting `--attempt` with the other retry logic was a mistake. A model reviewer showed that two equal commands of a `legacy` wallet with one `--reference` can choose one nonce,
+time out, and then both report the one payment as their own. Drawing such nonces at random would leave a collision in 2^22 pairs, and fill the wallet's nonce tree. So a command
+with a caller's reference again draws an attempt id, which now salts the signature of its first transaction too. One test then covers every case: a transaction is the command's own
+exactly if signing it again with that salt gives the same bytes. Without the key that signed it, the command answers `possible_duplicate` and names the outcome.

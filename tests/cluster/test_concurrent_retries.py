@@ -8,7 +8,6 @@ import subprocess
 
 from currency_case import CurrencyCase
 from harness import BIN_DIRECTORY, LEGACY_CLUSTER, wait_until
-from known_failure import expect_known_failure
 from payout_case import pause_finality
 
 
@@ -50,10 +49,9 @@ class ConcurrentRetryTest(CurrencyCase):
         wallet, arguments, retries = self.create_nonce_collision(make_arguments)
         outputs = [self.cluster.start_command(*arguments, *options).wait_for_result() for options in retries]
         self.assertEqual(self.get_balance(wallet), expected_balance)
-        success_count = sum(output["ok"] for output in outputs)
-        self.assertIn(success_count, (1, 2))
-        with expect_known_failure("equal commands of a legacy wallet that chose one nonce print the same retry"):
-            self.assertEqual(success_count, 1)
+        self.assertEqual([output["error"]["code"] for output in outputs if not output["ok"]], ["possible_duplicate"])
+        repeats = [self.cluster.start_command(*arguments, *options).wait_for_result() for options in retries]
+        self.assertEqual([output["ok"] for output in repeats], [output["ok"] for output in outputs])
 
     def test_retries_of_two_equal_transfers_report_one_payment_once(self):
         self.assert_one_retry_applies(lambda sender: ["transfer", "--from", sender, "--to", 3, "--amount", 100],

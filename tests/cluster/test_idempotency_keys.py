@@ -156,7 +156,7 @@ class IdempotencyKeyTest(KeyCase):
         for options in ({"idempotency_key": "k" * 256}, {"idempotency_key": "\udcff"}, {"retry_failed": True},
                         {"idempotency_key": "k", "nonce": 1}, {"idempotency_key": "k", "replace_attempt": 65535},
                         {"idempotency_key": "k", "cosigner": "38:k"}, {"idempotency_key": "k", "cosigner": "38"},
-                        {"nonce": 0, "attempt": "ab" * 8}):
+                        {"idempotency_key": "k", "attempt": "ab" * 8}):
             with self.subTest(options=options):
                 self.assert_error(self.run_command(*transfer, expected_exit_code=2, **options), "usage_invalid")
         self.assertEqual(self.get_balance(37), "1000000.00")

@@ -2,6 +2,7 @@
 
 #include "base/hex.hpp"
 #include "client/nonce_choice.hpp"
+#include "ledger/salted_signature.hpp"
 
 namespace proofledger {
 namespace {
@@ -12,6 +13,20 @@ SubmissionResult mark_repeat(SubmissionResult result) {
   result.status = SubmissionStatus::finalized;
   result.is_repeat = true;
   return result;
+}
+
+void sign_with_attempt_id(Transaction& transaction, const Hash& chain_id, const SigningKey& key,
+                          const AttemptId& attempt_id) {
+  SignatureSalt salt;
+  std::ranges::copy(attempt_id.bytes, salt.bytes.begin());
+  sign_transaction_with_salt(transaction, chain_id, key, salt);
+}
+
+bool has_attempt_id(const Transaction& transaction, const Hash& chain_id, const SigningKey& key,
+                    const AttemptId& attempt_id) {
+  Transaction expected = transaction;
+  sign_with_attempt_id(expected, chain_id, key, attempt_id);
+  return expected == transaction;
 }
 
 /// Returns true if `retry` is `original` without its generated reference.
@@ -44,7 +59,8 @@ Result<SubmissionResult> resolve_chosen_nonce(const OperationRequest& request, c
 
 // Verification accepts only canonical signatures, so nobody without the key can turn this one into another.
 Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
-                                         const SignedHandler& on_signed, const KeySeeds& cosigner_key_seeds) {
+                                         const SignedHandler& on_signed, const KeySeeds& cosigner_key_seeds,
+                                         const std::optional<AttemptId>& attempt_id) {
   const Hash& chain_id = client.get_chain().chain_id;
   transaction.format = TransactionFormat::version_2;
   Result<SigningContext> context = client.get_signing_context();
@@ -52,7 +68,11 @@ Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, 
   while (true) {
     transaction.generation = context->generation;
     PROOFLEDGER_RETURN_IF_ERROR(sign_cosignatures(transaction, chain_id, key.get_public_key(), cosigner_key_seeds));
-    sign_transaction_randomized(transaction, chain_id, key);
+    if (attempt_id) {
+      sign_with_attempt_id(transaction, chain_id, key, *attempt_id);
+    } else {
+      sign_transaction_randomized(transaction, chain_id, key);
+    }
     if (on_signed) on_signed(transaction);
     Result<SubmissionResult> result = client.submit_and_wait(transaction);
     PROOFLEDGER_RETURN_IF_ERROR(result);
@@ -91,6 +111,14 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
       format_hex(find_reference(earlier).value()));
 }
 
+Error make_attempt_id_error(std::string_view outcome) {
+  return {
+      "possible_duplicate",
+      fmt::format("an equal transaction used the nonce, and has the outcome {}; this one had no effect. It is another "
+                  "payment, unless a retry without the attempt id sent it, or the wallet's key has changed since",
+                  outcome)};
+}
+
 Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request) {
   Transaction transaction{
       .sender = request.sender, .operation = request.operation, .expiry_time_ms = request.expiry_time_ms};
@@ -98,15 +126,26 @@ Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& k
     return client.choose_expiry_height(request.validity).and_then([&](Height expiry_height) {
       transaction.nonce = nonce;
       transaction.expiry_height = expiry_height;
-      return sign_and_submit(client, key, transaction, request.on_signed, request.cosigner_key_seeds);
+      return sign_and_submit(client, key, transaction, request.on_signed, request.cosigner_key_seeds,
+                             request.attempt_id);
     });
   };
-  if (request.nonce) return send(*request.nonce).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
+  const auto is_own_attempt = [&](const SubmissionResult& result) {
+    return request.attempt_id &&
+           has_attempt_id(result.transaction, client.get_chain().chain_id, key, *request.attempt_id);
+  };
+  if (request.nonce) {
+    Result<SubmissionResult> result =
+        send(*request.nonce).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
+    if (!result || !result->is_repeat || !request.attempt_id || is_own_attempt(*result)) return result;
+    return tl::unexpected(make_attempt_id_error(get_outcome_name(result->get_record().outcome)));
+  }
   if (request.generates_reference) transaction.operation = replace_reference(request.operation, generate_reference());
   const Result<SigningContext> context = client.get_signing_context();
   PROOFLEDGER_RETURN_IF_ERROR(context);
   return send_with_unused_nonce(client, request.sender, [&](Nonce nonce) {
-    return send(nonce).and_then([&](SubmissionResult result) {
+    return send(nonce).and_then([&](SubmissionResult result) -> Result<SubmissionResult> {
+      if (result.is_repeat && is_own_attempt(result)) return result;
       return resolve_chosen_nonce(request, transaction, context->height, std::move(result));
     });
   });

@@ -74,7 +74,7 @@ class OperationRun {
     }
     if (is_draft) return write_draft();
     const Result<KeySeeds> key_seeds = load_signer_keys();
-    if (!key_seeds) return report_earlier_result(submission_, connection_, transaction_, key_seeds.error());
+    if (!key_seeds) return report_without_signing(key_seeds.error());
     return key_.idempotency_key ? send_with_key(*key_seeds) : send_with_nonce(*key_seeds);
   }
 
@@ -188,6 +188,13 @@ class OperationRun {
     return key_seeds;
   }
 
+  /// Without the key, an earlier transaction cannot be shown to have the attempt id.
+  Result<CommandOutput> report_without_signing(const Error& refusal) const {
+    Result<CommandOutput> output = report_earlier_result(submission_, connection_, transaction_, refusal);
+    if (!output || !options_.attempt_id || !output->json.contains("outcome")) return output;
+    return tl::unexpected(make_attempt_id_error(output->json.at("outcome").as_string()));
+  }
+
   /// Returns nothing without `validity_seconds`.
   Result<std::optional<uint64_t>> choose_expiry_time(std::optional<uint32_t> validity_seconds) const {
     if (!validity_seconds) return std::nullopt;
@@ -215,6 +222,11 @@ class OperationRun {
                              .generates_reference = !options_.reference,
                              .expiry_time_ms = expiry_time_ms->value_or(0),
                              .cosigner_key_seeds = key_seeds};
+    request.attempt_id = options_.attempt_id;
+    // Without a reference of the caller's, the random one identifies the payment.
+    if (!options_.nonce && options_.reference)
+      get_native_random_source().fill_bytes(request.attempt_id.emplace().bytes);
+    submission_.attempt_id = request.attempt_id;
     if (options_.validity_seconds) request.validity += *options_.validity_seconds * 1s;
     // Equal openings have no reference that tells them apart, so a printed nonce would not identify one.
     if (find_reference(plan_.operation)) request.on_signed = std::bind_front(print_retry_options, submission_);

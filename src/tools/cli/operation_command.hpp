@@ -15,6 +15,7 @@ struct OperationOptions {
   /// From --cosigner.
   std::map<AccountId, std::string> cosigner_keys;
   std::optional<Nonce> nonce;
+  std::optional<AttemptId> attempt_id;
   std::optional<std::string> reference;
   std::filesystem::path receipt_file;
   std::filesystem::path draft_file;

@@ -1,3 +1,4 @@
+#include "base/hex.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/membership_options.hpp"
 #include "cli/operation_command.hpp"
@@ -36,6 +37,16 @@ void add_identity_options(CLI::App& command, OperationOptions& options) {
       ->transform(make_decimal_range(0, nonce_max))
       ->excludes("--idempotency-key")
       ->type_name("N");
+  const auto parse_attempt_id = [&options](const std::string& text) {
+    const Result<AttemptId> attempt_id = parse_fixed_hex<AttemptId>(text);
+    if (!attempt_id) throw CLI::ValidationError("--attempt", attempt_id.error().message);
+    options.attempt_id = *attempt_id;
+  };
+  command
+      .add_option_function<std::string>("--attempt", parse_attempt_id,
+                                        "For a retry with --nonce: the id that the command printed")
+      ->needs("--nonce")
+      ->type_name("HEX");
 }
 
 void add_operation_options(CLI::App& command, OperationOptions& options) {

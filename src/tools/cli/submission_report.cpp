@@ -19,8 +19,9 @@ std::string format_retry_options(const SubmissionRequest& request, const Transac
     return "the same --idempotency-key" + (sender.empty() ? "" : " and" + sender);
   if (request.idempotency_key) return fmt::format("--idempotency-key {}{}", *request.idempotency_key, sender);
   const ClientReference reference = find_reference(transaction.operation).value_or(ClientReference());
-  return fmt::format("--nonce {}{}{}", transaction.nonce,
-                     reference == ClientReference{} ? "" : " --reference " + format_hex(reference), sender);
+  return fmt::format("--nonce {}{}{}{}", transaction.nonce,
+                     reference == ClientReference{} ? "" : " --reference " + format_hex(reference), sender,
+                     request.attempt_id ? " --attempt " + format_hex(*request.attempt_id) : "");
 }
 
 /// `failure` is set unless the operation was applied.

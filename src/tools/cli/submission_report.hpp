@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "cli/wallet_session.hpp"
+#include "client/payment.hpp"
 #include "client/payment_attempts.hpp"
 
 namespace proofledger {
@@ -25,6 +26,7 @@ struct SubmissionRequest {
   std::string failure_message = "the transaction had no effect";
   /// See PlannedOperation.
   std::string sender_option;
+  std::optional<AttemptId> attempt_id;
 };
 
 /// Prints the options that make a repeated command the same transaction, on standard error.
