@@ -1,8 +1,9 @@
-import { LedgerError } from "../errors.js";
+import { LedgerError, LostBlockError } from "../errors.js";
 import { type FieldTypes, validateFields } from "../format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import type { Session } from "../session/session.js";
 import type { StatementSummary } from "../transport/responses.js";
+import { FinalBlock } from "../verification/chain-head.js";
 import type { FinalAccount } from "../verification/proofs.js";
 import { fetchSummary, RunningBalance } from "./balances.js";
 import type { Position } from "./cursor.js";
@@ -71,6 +72,7 @@ export async function* readStatement(
     range.between === undefined
       ? await fetchStatementFields(session, reader, accountId, range)
       : deriveStatementFields(accountId, range.between, range);
+  if (range.between !== undefined) await confirmStates(session, reader, range.between);
   const balance = new RunningBalance(
     accountId,
     fields.from_height,
@@ -127,6 +129,21 @@ function deriveStatementFields(
     closing_balance: String(closing.balanceMinorUnits),
   };
   return { fields, closing };
+}
+
+/** A restore of the cluster can have lost the block of a state that was verified earlier. */
+async function confirmStates({ tracker }: Session, reader: PageReader, states: readonly FinalAccount[]): Promise<void> {
+  const head = await tracker.fetchHead(reader.createScope());
+  for (const { height, proof } of states) {
+    const block = height <= head.block.height ? await tracker.fetchBlock(reader.createScope(), height) : undefined;
+    if (block?.hash !== new FinalBlock(proof.finality).hash) {
+      throw new LostBlockError(
+        "receipt_lost",
+        `the chain no longer has block ${height} of a state in between`,
+        undefined,
+      );
+    }
+  }
 }
 
 async function fetchStatementFields(session: Session, reader: PageReader, accountId: number, range: StatementRange) {

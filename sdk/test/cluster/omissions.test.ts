@@ -160,35 +160,44 @@ void describe("a producer that omits entries", { concurrency: true }, () => {
   });
 });
 
-test("the only URL hides no entry of an account that has an entry count", async (context) => {
+void describe("an account that has an entry count", () => {
   const cluster = new Cluster();
-  context.after(() => cluster.stop());
-  await cluster.start();
-  const [payer, wallet] = [await cluster.createWallet(4), await cluster.createWallet(account)];
-  await payer.pay({ idempotencyKey: "uncounted", recipient: account, minorUnits: 1n });
-  await wallet.enableEntryCount({ idempotencyKey: "count" });
-  const opening = await wallet.getAccount();
-  await payer.pay({ idempotencyKey: "credit", recipient: account, minorUnits: 1n });
-  await wallet.pay({ idempotencyKey: "debit", recipient: 4, minorUnits: 1n });
-  await wallet.pay({ idempotencyKey: "failure", recipient: unknownRecipient, minorUnits: 1n });
-  const between = [opening, await wallet.getAccount()] as const;
-  assert.deepEqual(
-    between.map(({ entryCount }) => entryCount),
-    [1n, 4n],
-  );
-  const outcomes = await readStream(cluster.createClient(), { account });
-  const cursor = outcomes[1]?.cursor;
-  assert.equal((await readStream(cluster.createClient(), { account, cursor })).length, 3);
-  assert.equal((await readEntries(cluster.createClient(), { between })).length, 3);
-  assert.equal((await readEntries(cluster.createClient())).length, 5);
-  await assert.rejects(readEntries(cluster.createClient(), { between, fromHeight: 1 }), { code: "option_invalid" });
+  before(() => cluster.start());
+  after(() => cluster.stop());
 
-  for (const omitted of [outcomes.slice(2, 4), outcomes.slice(4), outcomes.slice(1)]) {
-    const client = await createOmittingClient(context, cluster, 1, omitted.map(formatPosition));
-    const error = { code: "history_incomplete", message: /entry count/ };
-    await assert.rejects(readStream(client, { account }), error);
-    await assert.rejects(readStream(client, { account, cursor }), error);
-    await assert.rejects(readEntries(client), error);
-    await assert.rejects(readEntries(client, { between }), error);
-  }
+  test("lets the only URL hide no entry", async (context) => {
+    const [payer, wallet] = [await cluster.createWallet(4), await cluster.createWallet(account)];
+    await payer.pay({ idempotencyKey: "uncounted", recipient: account, minorUnits: 1n });
+    await wallet.enableEntryCount({ idempotencyKey: "count" });
+    const opening = await wallet.getAccount();
+    await payer.pay({ idempotencyKey: "credit", recipient: account, minorUnits: 1n });
+    await wallet.pay({ idempotencyKey: "debit", recipient: 4, minorUnits: 1n });
+    await wallet.pay({ idempotencyKey: "failure", recipient: unknownRecipient, minorUnits: 1n });
+    const between = [opening, await wallet.getAccount()] as const;
+    assert.deepEqual(
+      between.map(({ entryCount }) => entryCount),
+      [1n, 4n],
+    );
+    const outcomes = await readStream(cluster.createClient(), { account });
+    const cursor = outcomes[1]?.cursor;
+    assert.equal((await readStream(cluster.createClient(), { account, cursor })).length, 3);
+    assert.equal((await readEntries(cluster.createClient(), { between })).length, 3);
+    assert.equal((await readEntries(cluster.createClient())).length, 5);
+    await assert.rejects(readEntries(cluster.createClient(), { between, fromHeight: 1 }), { code: "option_invalid" });
+
+    const forked = structuredClone(opening);
+    for (const header of forked.proof.finality.headers) header.state_root = "00".repeat(32);
+    await assert.rejects(readEntries(cluster.createClient(), { between: [forked, between[1]] }), {
+      code: "receipt_lost",
+    });
+
+    for (const omitted of [outcomes.slice(2, 4), outcomes.slice(4), outcomes.slice(1)]) {
+      const client = await createOmittingClient(context, cluster, 1, omitted.map(formatPosition));
+      const error = { code: "history_incomplete", message: /entry count/ };
+      await assert.rejects(readStream(client, { account }), error);
+      await assert.rejects(readStream(client, { account, cursor }), error);
+      await assert.rejects(readEntries(client), error);
+      await assert.rejects(readEntries(client, { between }), error);
+    }
+  });
 });
