@@ -203,6 +203,11 @@ testCorruptions({
   ],
   replay: [
     [
+      "an entry count that does not start",
+      /expected .*, 1 entries/,
+      executeLast(signKeyed("key-6", 0, { kind: "enable_entry_count" })),
+    ],
+    [
       "a deal that ignores its cosigner's used key",
       /expected cosigner_id_used/,
       executeLast(signDeal("key-3", "key-5")),

@@ -2,8 +2,8 @@
 import type { OutcomePage, TransactionResponse } from "../format/api.js";
 import { STATE_REFUSALS } from "../format/api.js";
 import { parseNodeIndex } from "../format/membership.js";
+import { isOnStatement } from "../format/statement.js";
 import { SCOPED_ACCOUNT_ID } from "../history.js";
-import { isOnStatement } from "./listing-checks.js";
 import type { Observations } from "./observations.js";
 import { describeExchange, formatCounts, type Verdict } from "./verdict.js";
 

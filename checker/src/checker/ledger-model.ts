@@ -6,6 +6,7 @@ import { IdTrie } from "../format/id-trie.js";
 import type { NonceInterval } from "../format/nonce-tree.js";
 import { listUsedAttempts } from "../format/payment-id.js";
 import { compareAssignments, includesAssignment } from "../format/registry.js";
+import { listStatementAccounts } from "../format/statement.js";
 import { AMOUNT_MAX, listCosignatures, listNonces, listPostings, type Posting } from "../format/transaction.js";
 import { sumBalanceChanges } from "../format/transaction.js";
 
@@ -19,6 +20,8 @@ export interface ModelWallet {
   usedRanges: NonceInterval[];
   mode: AccountMode;
   attempts: IdTrie;
+  /** Undefined until the first `enable_entry_count`. */
+  entryCount?: number;
 }
 
 function addNonce(ranges: NonceInterval[], nonce: bigint): NonceInterval[] {
@@ -49,6 +52,10 @@ export class LedgerModel {
     const outcome = this.applyOperation(transaction, record);
     for (const used of listUsedAttempts(transaction, outcome))
       this.wallets.get(used.accountId)?.attempts.setState(used, used.state);
+    for (const id of listStatementAccounts({ ...transaction, ...record, outcome })) {
+      const wallet = this.wallets.get(id);
+      if (wallet?.entryCount !== undefined) wallet.entryCount++;
+    }
     return outcome;
   }
 
@@ -72,6 +79,9 @@ export class LedgerModel {
       case "rotate_key":
         if (sender) sender.key = operation.new_key;
         return "applied";
+      case "enable_entry_count":
+        if (sender) sender.entryCount ??= 0;
+        return "applied";
       case "abort_attempt":
         return "aborted";
       case "cancel_id":
@@ -81,7 +91,6 @@ export class LedgerModel {
       case "enable_ids":
         return advanceMode(sender, "ids");
       case "import_ids":
-      case "enable_entry_count":
       case "cancel_nonces":
       case "change_membership":
       case "salt_accounts":

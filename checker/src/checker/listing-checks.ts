@@ -2,8 +2,8 @@
 import type { OutcomeEntry, OutcomePage, Statement } from "../format/api.js";
 import { hashOutcomeRecord } from "../format/chain.js";
 import { computeMerkleRoot } from "../format/encoding.js";
-import { includesAssignment } from "../format/registry.js";
-import { encodeOperation, formatUseKey, getRecordNonces, listCosignatures } from "../format/transaction.js";
+import { isOnStatement } from "../format/statement.js";
+import { encodeOperation, formatUseKey, getRecordNonces } from "../format/transaction.js";
 import { listPostings, sumBalanceChanges } from "../format/transaction.js";
 import type { Request } from "../history.js";
 import { groupBy } from "../support/collections.js";
@@ -30,21 +30,6 @@ function describeEntry(entry: Entry): string {
   const { transaction_hash, outcome, opened_account = 0 } = entry;
   const operation = Buffer.concat(encodeOperation(entry)).toString("hex");
   return [formatPosition(entry), formatUseKey(entry), outcome, opened_account, transaction_hash, operation].join(" ");
-}
-
-export function isOnStatement(entry: Entry, accountId: number): boolean {
-  const { sender, operation, outcome, opened_account } = entry;
-  const isAffected =
-    listPostings(entry).some(({ creditedId }) => creditedId === accountId) ||
-    (operation.kind === "open_account" && opened_account === accountId) ||
-    (operation.kind === "change_registry" &&
-      includesAssignment([...operation.delta.grants, ...operation.delta.revocations], {
-        role: "registrar",
-        account_id: accountId,
-      })) ||
-    (operation.kind === "set_frozen" && operation.account_id === accountId);
-  const isCosigner = listCosignatures(operation).some(({ account_id }) => account_id === accountId);
-  return sender === accountId || isCosigner || (outcome === "applied" && isAffected);
 }
 
 /** Returns a function that gives an account's `entries`. One before its opening may name it as a cosigner, and is omitted. */

@@ -12,25 +12,19 @@ import { describeExchange, formatCounts, type Verdict } from "./verdict.js";
 
 type WalletState = Omit<ModelWallet, "attempts"> & { idRoot: Hex | undefined };
 
-function describeWallet({
-  key,
-  balance,
-  currency,
-  isRegistrar,
-  isFrozen,
-  usedRanges,
-  mode,
-  idRoot,
-}: WalletState): string {
+function describeWallet(wallet: WalletState): string {
+  const { key, balance, currency, isRegistrar, isFrozen, usedRanges, mode, idRoot, entryCount } = wallet;
   const nonces = usedRanges.map((range) => range.join("-")).join(" ");
   const flags = `${isRegistrar ? ", registrar" : ""}${isFrozen ? ", frozen" : ""}`;
-  return `balance ${balance} ${currency}${flags}, used nonces [${nonces}], key ${key}, mode ${mode}, id root ${idRoot ?? "none"}`;
+  const sections = `id root ${idRoot ?? "none"}${entryCount === undefined ? "" : `, ${entryCount} entries`}`;
+  return `balance ${balance} ${currency}${flags}, used nonces [${nonces}], key ${key}, mode ${mode}, ${sections}`;
 }
 
 function convertAccount(account: Account): WalletState {
   const { key, balance, currency, is_registrar: isRegistrar, is_frozen: isFrozen = false, mode = "legacy" } = account;
   const [usedRanges, idRoot] = [listUsedNonces(account), findIdRoot(account.sections)];
-  return { key, balance: BigInt(balance), currency, isRegistrar, isFrozen, usedRanges, mode, idRoot };
+  const entryCount = account.entry_count === undefined ? undefined : Number(account.entry_count);
+  return { key, balance: BigInt(balance), currency, isRegistrar, isFrozen, usedRanges, mode, idRoot, entryCount };
 }
 
 /** Returns the highest height up to which the history has every receipt. */

@@ -17,6 +17,8 @@ import { encodeMembership, hashMembership } from "./membership.js";
 import { decodeNonceTree, joinIntervals, type NonceInterval } from "./nonce-tree.js";
 import { encodeCurrency } from "./registry.js";
 
+const ENTRY_COUNT_SECTION = 4;
+
 export interface Chain {
   genesis: Genesis;
   chainId: Hex;
@@ -143,10 +145,14 @@ export function hashAccountLeaf(baseHash: Hex, sections: AccountSection[]): Hex 
 
 export function hashAccount(account: Account): Hex {
   const sections = [...(account.sections ?? [])];
-  if (sections.some(({ type }) => type >= 4)) throw new Error("an account lists a section of type 4 or above");
+  if (sections.some(({ type }) => type === ENTRY_COUNT_SECTION))
+    throw new Error("an account lists the section of its entry count");
   if (account.entry_count !== undefined) {
     const hash = hashParts("entry count", [encodeUint64(account.salt ?? "0"), encodeUint64(account.entry_count)]);
-    sections.push({ type: 4, hash });
+    sections.splice(sections.filter(({ type }) => type < ENTRY_COUNT_SECTION).length, 0, {
+      type: ENTRY_COUNT_SECTION,
+      hash,
+    });
   }
   return hashAccountLeaf(hashAccountBase(account), sections);
 }

@@ -48,6 +48,7 @@ export class KeyWorkload {
       [1, () => payer.pay(this.drawFailingPayment(), signal)],
       [1, () => payer.pay({ wallet: this.drawWallet(), operation: this.drawTransfer() }, signal)],
       [1, () => this.payInFormat1()],
+      [1, () => this.enableEntryCount(signal)],
       [Number(client.acceptsFormat1), () => importWallet(payer, this.registrar, this.treasury, random, signal)],
       [2, () => this.lookUpAfterReceipt(signal)],
       [
@@ -230,6 +231,12 @@ export class KeyWorkload {
     ]);
     await this.payer.pay({ ...payment, ...changes }, signal);
     if (random.drawBoolean(75)) await this.payer.pay(payment, signal);
+  }
+
+  /** The other wallets of each workload never get a count. */
+  private enableEntryCount(signal: AbortSignal): Promise<unknown> {
+    const wallet = this.random.drawElement([...this.wallets.slice(2), ...this.currencies.wallets.slice(3, 6)]);
+    return this.payer.pay({ wallet, operation: { kind: "enable_entry_count" } }, signal);
   }
 
   private payInFormat1(): Promise<unknown> {

@@ -175,7 +175,8 @@ export class Sweep {
           request,
           STREAM_PAGE_SIZE,
         );
-        if (status !== 200) return isConclusive(request, status);
+        // After `pruned`, a retry reaches an archive. A lost wallet has no stream.
+        if (status !== 200) return (body as TransactionResponse).code === "unknown_account";
         const { next_cursor, finalized_height } = body as OutcomePage;
         if (parseInt(next_cursor) > finalized_height) return true;
         cursors.set(account_id, next_cursor);

@@ -1,0 +1,23 @@
+// Which statements list an outcome, from docs/ledger.md.
+import type { OutcomeEntry } from "./api.js";
+import { listCosignatures, listPostings } from "./transaction.js";
+
+type Entry = Pick<OutcomeEntry, "sender" | "operation" | "outcome" | "opened_account">;
+
+function listAffectedAccounts(entry: Entry): (number | undefined)[] {
+  const { operation } = entry;
+  if (operation.kind === "open_account") return [entry.opened_account];
+  if (operation.kind === "set_frozen") return [operation.account_id];
+  if (operation.kind !== "change_registry") return listPostings(entry).map(({ creditedId }) => creditedId);
+  const assignments = [...operation.delta.grants, ...operation.delta.revocations];
+  return assignments.filter(({ role }) => role === "registrar").map(({ account_id }) => account_id);
+}
+
+export function listStatementAccounts(entry: Entry): Set<number | undefined> {
+  const cosignerIds = listCosignatures(entry.operation).map(({ account_id }) => account_id);
+  return new Set([entry.sender, ...cosignerIds, ...(entry.outcome === "applied" ? listAffectedAccounts(entry) : [])]);
+}
+
+export function isOnStatement(entry: Entry, accountId: number): boolean {
+  return listStatementAccounts(entry).has(accountId);
+}
