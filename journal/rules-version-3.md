@@ -53,4 +53,20 @@ The enabling transaction is entry 1, so 0 means no count, and the inverse needs 
 
 ## Cost
 
-COST
+`ledger_benchmark`, 1 million accounts, blocks of 7,500, CPU time for each transfer. Version 0.2.1 and this one ran alternately three times, at a load
+average of about 50 on 32 cores, with ids in memory. Every wallet uses the row's form.
+
+| Transfers | Execute | Commit | Finalize, both threads | Witness bytes | Account proof |
+|---|---|---|---|---|---|
+| 0.2.1 | 123-136 ns | 0.56-0.66 µs | 45-52 ns | | 171-196 µs |
+| Format 1 | 160-178 ns | 0.65-0.69 µs | 50-52 ns | 572-596 | 227-239 µs |
+| Format 2 with nonces | 145-167 ns | 0.60-0.66 µs | 46-52 ns | 587-589 | 197-228 µs |
+| Consecutive ids | 1.2 µs | 3.8-4.2 µs | 1.5-1.6 µs | 699-709 | 702-742 µs |
+| Random ids | 2.9-3.4 µs | 11.5-11.9 µs | 3.2-3.6 µs | 980-991 | 826-1,099 µs |
+
+So a nonce transfer's execution costs about 35 ns more. The guess is the larger `Transaction`, whose new fields are on another cache line; that was not isolated.
+
+The first version took 160 to 219 ns, and three of four runs over 200. The suspects were the new checks, but a profile showed `std::visit`: libstdc++ inlines a
+switch for at most 11 alternatives, exactly as many as there were. Testing for a transfer before the visit gave 147 to 175 ns by itself.
+
+Ids are far from the nonces' cost, and nothing was tuned. The committer hashes the tries one account after another, on one thread.

@@ -2,6 +2,7 @@
 
 #include "ledger/attempt.hpp"
 #include "simulation/check.hpp"
+#include "support/test_ledger.hpp"
 
 namespace proofledger {
 namespace {
@@ -11,7 +12,8 @@ constexpr Duration receipt_timeout = 1500ms;
 
 }  // namespace
 
-SimulatedClient::SimulatedClient(const Runtime& runtime, const EpochPlan& plan) : runtime_(runtime), plan_(plan) {
+SimulatedClient::SimulatedClient(const Runtime& runtime, const EpochPlan& plan, GenerationReader get_generation)
+    : runtime_(runtime), plan_(plan), get_generation_(std::move(get_generation)) {
   connect_producers();
   runtime.scheduler.schedule_periodic(send_interval, [this] { send_due_submissions(); });
 }
@@ -63,7 +65,24 @@ void SimulatedClient::send_due_submissions() {
                           encode_shared(ClientRequest(std::move(request))));
 }
 
+void SimulatedClient::sign_again(NodeId peer, const Refusal& refusal) {
+  for (auto [entry, end] = unresolved_.equal_range(refusal.key); entry != end; ++entry) {
+    Submission& submission = *entry->second;
+    if (submission.transaction_hash != refusal.transaction_hash) continue;
+    Transaction& transaction = submission.transaction;
+    PROOFLEDGER_CHECK(transaction.format == TransactionFormat::version_2 && transaction.generation < get_generation_(),
+                      "{} refused a transaction of generation {} as wrong_generation, but no later one is final",
+                      format_node_id(peer), transaction.generation);
+    transaction.generation = get_generation_();
+    transaction = sign_test_format_2(plan_.get_last_chain().chain_id, transaction);
+    submission.transaction_hash = hash_transaction(transaction);
+    submission.retry_time = runtime_.scheduler.get_time();
+    transactions_by_hash_[submission.transaction_hash] = &transaction;
+  }
+}
+
 void SimulatedClient::handle_refusal(NodeId peer, const Refusal& refusal) {
+  if (refusal.reason == RefusalReason::wrong_generation) return sign_again(peer, refusal);
   PROOFLEDGER_CHECK(is_retryable(refusal.reason) && !requires_account_change(refusal.reason),
                     "{} refused the valid transaction of sender {} with nonce {} as {}", format_node_id(peer),
                     refusal.key.sender, refusal.key.nonce, get_refusal_name(refusal.reason));

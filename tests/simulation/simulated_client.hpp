@@ -28,11 +28,15 @@ struct Submission {
 
 }  // namespace simulation
 
+/// Returns the generation of the last final block.
+using GenerationReader = std::function<uint64_t()>;
+
 /// Submits valid transactions to random producers until each has a receipt. A receipt that does not verify, or a
-/// refusal that is not retryable, is a CheckFailure: no fault alters client messages.
+/// refusal that is not retryable, is a CheckFailure: no fault alters client messages. After a final
+/// start of a generation, it signs a transaction of an earlier one again.
 class SimulatedClient final : public TransportHandler {
  public:
-  SimulatedClient(const Runtime& runtime, const EpochPlan& plan);
+  SimulatedClient(const Runtime& runtime, const EpochPlan& plan, GenerationReader get_generation);
 
   /// Dials the producers of the last planned epoch too.
   void connect_producers() const;
@@ -49,6 +53,7 @@ class SimulatedClient final : public TransportHandler {
 
  private:
   void send_due_submissions();
+  void sign_again(NodeId peer, const Refusal& refusal);
   void handle_refusal(NodeId peer, const Refusal& refusal);
   void handle_receipt(NodeId peer, const ReceiptNotice& receipt);
   /// Returns null unless the transaction of `record` has format 2 and is this client's, or is in `receipt`.
@@ -59,6 +64,7 @@ class SimulatedClient final : public TransportHandler {
 
   Runtime runtime_;
   const EpochPlan& plan_;
+  GenerationReader get_generation_;
   std::set<NodeId> producers_;
   /// Until when a producer that refused as not_ready gets no submissions. As in the real client, the others do.
   std::map<NodeId, TimePoint> throttle_ends_;

@@ -20,7 +20,8 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       simulator_(options.seed),
       checker_(simulator_, deployment_, members_),
       workload_(simulator_, deployment_.plan, options.client_count,
-                {options.account_count, options.keyed_account_count, options.has_importer}) {
+                {options.account_count, options.keyed_account_count, options.has_importer},
+                [this] { return checker_.get_ledger().get_model().get_registry().get_generation(); }) {
   get_network().default_link_settings = options.links;
   get_network().add_observer([this](const SentMessage& message) {
     std::erase_if(message_triggers_, [&](const auto& trigger) {

@@ -6,7 +6,7 @@
 namespace proofledger {
 
 Workload::Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count,
-                   const KeyedAccounts& keyed_accounts)
+                   const KeyedAccounts& keyed_accounts, const GenerationReader& get_generation)
     : simulator_(simulator),
       chain_(plan.get_chain(0)),
       random_(simulator.get_random().draw_uint64()),
@@ -14,7 +14,9 @@ Workload::Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_
       keyed_load_(chain_.chain_id, keyed_accounts, random_, std::bind_front(&Workload::submit_signed, this)) {
   for (uint32_t index = 0; index < client_count; ++index) {
     SimulatedHost& host = simulator.add_host({NodeRole::client, index});
-    host.start([&plan](Runtime& runtime) { return std::make_unique<SimulatedClient>(runtime, plan); });
+    host.start([&plan, get_generation](Runtime& runtime) {
+      return std::make_unique<SimulatedClient>(runtime, plan, get_generation);
+    });
     clients_.push_back(&host.get_node<SimulatedClient>());
   }
 }

@@ -31,7 +31,8 @@ struct WorkloadOptions {
 class Workload {
  public:
   /// Adds `client_count` client hosts. They never crash.
-  Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count, const KeyedAccounts& keyed_accounts);
+  Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_count, const KeyedAccounts& keyed_accounts,
+           const GenerationReader& get_generation);
 
   /// Replaces the current load. A rate of 0 stops it.
   void set_options(const WorkloadOptions& options);
