@@ -37,3 +37,21 @@ The scenarios with keys run beside the others at a third of their rate, so the e
 | The sweep looks up 50 ids of a wallet in one request, with a proof | 26 s for 5,571 transactions before, 14 s for 6,959 after |
 | One verification for each shared id proof, and one list of entries for each account | They took 5.3 s and 5.8 s of a 48 s check |
 | Certificates are verified beside the other checks | The main thread was idle for 19 s of those 48 |
+
+## Runs
+
+All ran on one 32-core machine with a load average of 40 to 100, and with 4 to 7 validators. "Lost" counts the recorded headers that the resulting chain lacks.
+
+| Build | Run | Generations | Lost | Result |
+|---|---|---|---|---|
+| Before `8b556507` | Seed 2021205602: 300 s of random faults, ids only on disk | 6 | 166 | All held |
+| Before `8b556507` | `--account-mode ids`, 7 holders, 2,000 keyed transfers/s, 12 episodes | 4 | 134 | All held |
+| `8b556507` | Seed 381259718: `--account-mode ids`, 29 random episodes, ids only on disk | 3 | 155 | All held |
+| `6cc40789` | 4 archives and pruning, 11 episodes | 2 | 158 | All held |
+| `6cc40789` | The faults of `sharded-history`, and a restore | 1 | 97 | All held |
+| `fc147456` | Seed 926519556: 24 random episodes | 5 | 240 | `tools` failed |
+
+The failure is an open bug of `bench`: it keeps the generation of its start, so after a recovery that lost nothing, 4,914 of 86,000 transfers were refused
+as `wrong_generation`. `test_bench_signs_again_in_a_new_generation` expects it.
+
+The short run took 200 s and 208 s with its build step, of which the added restore takes about 12 s. The earlier version was not timed under the same load.

@@ -1,6 +1,7 @@
 """A restore that loses the opening of a wallet gives its address to nobody else."""
 
 import shutil
+import signal
 
 from harness import run_command, send_http_request, wait_until
 from known_failure import expect_known_failure
@@ -103,3 +104,19 @@ class GenerationTest(RestoreTestCase):
             status = self.cluster.fetch_node_status(name)
             self.assertEqual((status["generation"], status["generation_pending"]), (number, 0))
         self.assertEqual(int(self.open_wallet("bob")["wallet"]), 1101)
+
+    def test_bench_signs_again_in_a_new_generation(self):
+        def get_transfer_count():
+            return self.cluster.fetch_node_status("producer-0")["finalized_transfers_total"]
+
+        initial_count = get_transfer_count()
+        load = self.cluster.start_command("bench", rate=50, seconds=10)
+        wait_until("the load has begun", lambda: get_transfer_count() > initial_count)
+        load.process.send_signal(signal.SIGSTOP)
+        try:
+            self.cluster.run_command("cluster", "recover", declare_loss=True, placeholder_count=10)
+        finally:
+            load.process.send_signal(signal.SIGCONT)
+        report = load.wait_for_result()
+        with expect_known_failure("bench signs every transfer with the generation of its start"):
+            self.assertEqual(report["unresolved"], 0, report["refusals"])
