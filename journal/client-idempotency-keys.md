@@ -54,3 +54,22 @@ Deleting `--attempt` with the other retry logic was a mistake. A model reviewer 
 time out, and then both report the one payment as their own. Drawing such nonces at random would leave a collision in 2^22 pairs, and fill the wallet's nonce tree. So a command
 with a caller's reference again draws an attempt id, which now salts the signature of its first transaction too. One test then covers every case: a transaction is the command's own
 exactly if signing it again with that salt gives the same bytes. Without the key that signed it, the command answers `possible_duplicate` and names the outcome.
+
+## The attempt id moved into the transaction
+
+A salt can be tested only by a holder of both the id and the key. That left three regressions against 0.2.1: equal concurrent commands failed (6 of 8 in one run), a retry
+after a key rotation did not recognize its own payment, and equal drafts that drew one nonce both succeeded. A draft also ignored `--attempt`, and a retry without the
+key wrote the other payment's `--receipt` before it failed.
+
+| Option | Result |
+|---|---|
+| Take another nonce whenever the salt differs | Pays twice after a retry without `--attempt`. Not built. |
+| The id is a prefix of the first signature, as in 0.2.1 | Survives a rotation only if the first transaction executed, and shows nothing about other commands. Not built. |
+| A flag in the draft file | Equal drafts of one millisecond have equal bytes. Not built. |
+| The id and the nonce's origin are in `expiry_height` (chosen) | 8 of 8 commands pay, and the cases above pass. The salted signing is deleted. |
+
+Two rules remain. A transaction with an attempt id accepts only a receipt with that id. A command takes another nonce after an equal transaction of its own lifetime only if a client chose that
+one's nonce, which no retry does. So a retry with a missing or mistyped id never causes a second payment.
+
+The cost is that these transactions expire only by time, like those with keys, so only a cancellation of the nonce proves one void. Two ids collide once in 2^56 pairs.
+A draft whose retry executed without `--attempt` answers `possible_duplicate`. Drafts that 0.2.1 wrote have no id, so two equal ones with one nonce still count as one payment.

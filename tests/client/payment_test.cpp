@@ -86,6 +86,50 @@ TEST_F(PaymentTest, PaysOnceIfItsRetryArrivesFirst) {
   }
 }
 
+class AttemptIdTest : public PaymentTest {
+ protected:
+  OperationRequest make_request() {
+    const Transfer transfer{1, 5, ClientReference{{1}}, producer.get_account(0).currency};
+    return {.operation = transfer, .attempt_id = generate_attempt_id()};
+  }
+
+  /// Sends `other` between the signing and the submission of `request`. As a retry, it is given the same nonce.
+  Result<SubmissionResult> send_after_other(OperationRequest request, OperationRequest other, bool is_retry) {
+    bool is_sent = false;
+    request.on_signed = [&](const Transaction& transaction) {
+      if (std::exchange(is_sent, true)) return;
+      if (is_retry) other.nonce = transaction.nonce;
+      EXPECT_EQ(send_operation_once(*client, key, other).value().transaction.nonce, transaction.nonce);
+    };
+    return send_operation_once(*client, key, request);
+  }
+};
+
+TEST_F(AttemptIdTest, TakesAnotherNonceAfterAnEqualPayment) {
+  const SubmissionResult result = send_after_other(make_request(), make_request(), /*is_retry=*/false).value();
+  EXPECT_EQ(result.transaction.nonce, 1);
+  EXPECT_NE(result.transaction.expiry_time_ms, 0);
+  EXPECT_EQ(get_paid_amount(), 10);
+}
+
+TEST_F(AttemptIdTest, ReturnsTheReceiptOfItsRetry) {
+  const OperationRequest request = make_request();
+  EXPECT_TRUE(send_after_other(request, request, /*is_retry=*/true).value().is_repeat);
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
+TEST_F(AttemptIdTest, PaysOnceAfterARetryWithAnotherId) {
+  EXPECT_EQ(get_error_code(send_after_other(make_request(), make_request(), /*is_retry=*/true)), "possible_duplicate");
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
+TEST_F(AttemptIdTest, RetryDoesNotAdoptAnEqualPayment) {
+  OperationRequest retry = make_request();
+  retry.nonce = send_operation_once(*client, key, make_request()).value().transaction.nonce;
+  EXPECT_EQ(get_error_code(send_operation_once(*client, key, retry)), "possible_duplicate");
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
 TEST_F(PaymentTest, DoesNotAdoptAPaymentThatHasItsCallersReference) {
   pay({.recipient = 1, .amount = 5, .reference = ClientReference{{1}}});
   EXPECT_EQ(get_error_code(send_payment(*client, key, {.recipient = 1, .amount = 5, .nonce = 0})),

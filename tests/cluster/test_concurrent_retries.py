@@ -64,13 +64,8 @@ class ConcurrentRetryTest(CurrencyCase):
     def test_equal_concurrent_commands_succeed_only_for_their_own_payments(self):
         commands = [self.cluster.start_command("transfer", "--from", 4, to=5, amount="1.00", reference="rent")
                     for _ in range(8)]
-        outputs = [command.wait_for_result() for command in commands]
-        nonces = [output["nonce"] for output in outputs if output["ok"]]
-        self.assertLessEqual({output["error"]["code"] for output in outputs if not output["ok"]},
-                             {"possible_duplicate"})
-        self.assertEqual(len(set(nonces)), len(nonces))
-        self.assertGreater(len(nonces), 0)
-        self.assertEqual(self.get_balance(5), f"{1_000_000 + len(nonces)}.00")
+        self.assertEqual(len({command.wait_for_json()["nonce"] for command in commands}), 8)
+        self.assertEqual(self.get_balance(5), "1000008.00")
 
     def test_pending_cancellation_is_not_shown_as_applied(self):
         with pause_finality(self.cluster):

@@ -96,6 +96,22 @@ class RetryTest(CurrencyCase):
             self.assertEqual(self.run_command(*command, nonce=output["nonce"]), output)
             self.assert_error(self.run_command(*command, nonce=99, expected_exit_code=1), "wrong_key")
 
+    def test_attempt_id_is_recognized_after_a_key_rotation(self):
+        transfer = "transfer", "--from", 40, "--to", 41, "--amount", 1, "--reference", "rent"
+        process = subprocess.run([BIN_DIRECTORY / "proofledger", *map(str, transfer), "--cluster",
+                                  self.cluster.directory, "--json"], capture_output=True, text=True, check=True)
+        original, attempt_id = json.loads(process.stdout), process.stderr.partition("--attempt ")[2].split()[0]
+        key_file, receipt_file = self.get_path("40.key"), self.get_path("other-attempt.json")
+        self.run_command("key", "rotate", wallet=40, new_key_file=key_file)
+        for options in {"key_file": key_file}, {}:
+            retry = self.run_command(*transfer, nonce=original["nonce"], attempt=attempt_id, **options)
+            self.assertEqual(retry, original)
+            output = self.run_command(*transfer, nonce=original["nonce"], attempt="ab" * 8, receipt=receipt_file,
+                                      expected_exit_code=1, **options)
+            self.assert_error(output, "possible_duplicate", "applied")
+            self.assertFalse(receipt_file.exists())
+        self.assertEqual(self.get_balance(41), "1000001.00")
+
 
 class DraftTest(DealCase):
     shared_cluster_options = LEGACY_CLUSTER
@@ -126,15 +142,31 @@ class DraftTest(DealCase):
 
     def test_equal_drafts_that_draw_one_nonce_do_not_both_succeed(self):
         transfer = "transfer", "--from", 20, "--to", 21, "--amount", 10
-        (first, review), (second, _) = (self.create_draft(*transfer) for _ in range(2))
-        content = json.loads(second.read_text())
-        content["transaction"]["nonce"] = review["nonce"]
-        second.write_text(json.dumps(content))
-        for path in first, second:
-            self.sign_draft(path, [20])
-        self.run_command("transaction", "submit", first)
-        self.assert_refused("nonce_conflict", "transaction", "submit", second)
-        self.assertEqual(self.get_balance(21), "1000010.00")
+        for options, code in ({}, "nonce_conflict"), ({"reference": "rent"}, "possible_duplicate"):
+            (first, review), (second, _) = (self.create_draft(*transfer, **options) for _ in range(2))
+            content = json.loads(second.read_text())
+            content["transaction"]["nonce"] = review["nonce"]
+            content["transaction"]["expiry_time_ms"] = json.loads(first.read_text())["transaction"]["expiry_time_ms"]
+            second.write_text(json.dumps(content))
+            for path in first, second:
+                self.sign_draft(path, [20])
+            outcome = self.run_command("transaction", "submit", first)
+            self.assert_refused(code, "transaction", "submit", second)
+            self.assertEqual(self.run_command("transaction", "submit", first), outcome)
+        self.assertEqual(self.get_balance(21), "1000020.00")
+
+    def test_draft_and_its_retry_share_an_attempt_id(self):
+        transfer = "transfer", "--from", 24, "--to", 25, "--amount", 10, "--reference", "rent"
+        for step in (1, -1):
+            original, review = self.create_draft(*transfer)
+            attempt_id = int(review["expiry_height"])
+            retry, other = (self.create_draft(*transfer, nonce=review["nonce"], attempt=f"{value:016x}")[0]
+                            for value in (attempt_id, attempt_id ^ 1))
+            for path in original, retry, other:
+                self.sign_draft(path, [24])
+            self.assertEqual(*(self.run_command("transaction", "submit", path) for path in [original, retry][::step]))
+            self.assert_refused("possible_duplicate", "transaction", "submit", other)
+        self.assertEqual(self.get_balance(25), "1000020.00")
 
     def test_draft_and_its_retry_return_one_outcome_in_either_order(self):
         transfer = "transfer", "--from", 22, "--to", 23, "--amount", 10

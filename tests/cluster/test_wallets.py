@@ -43,12 +43,15 @@ class WalletTest(ClusterTestCase):
         public_key = run_command("key", "create", self.get_path("custodian.key"))["public_key"]
         self.run_wallet_command("enable-ids", 50)
         openings = [self.cluster.start_command("wallet", "open", registrar=0, public_key=public_key) for _ in range(8)]
-        transfers = [self.cluster.start_command("transfer", "--from", 50, to=51, amount="1.00", reference="rent")
-                     for _ in range(8)]
+        transfers = {recipient: [self.cluster.start_command("transfer", "--from", sender, to=recipient, amount="1.00",
+                                                            reference="rent") for _ in range(8)]
+                     for sender, recipient in ((50, 51), (58, 59))}
         self.assertEqual(len({opening.wait_for_json()["wallet"] for opening in openings}), 8)
-        height = max(transfer.wait_for_json()["height"] for transfer in transfers)
-        entries = self.run_wallet_command("statement", 51, to=height)["entries"]
-        self.assertEqual([(entry["credit"], entry["reference"]) for entry in entries], 8 * [("1.00", "rent")])
+        for recipient, commands in transfers.items():
+            height = max(command.wait_for_json()["height"] for command in commands)
+            entries = self.run_wallet_command("statement", recipient, to=height)["entries"]
+            self.assertEqual([(entry["credit"], entry["reference"]) for entry in entries], 8 * [("1.00", "rent")])
+        self.assertEqual(self.run_wallet_command("balance", 58)["mode"], "legacy")
 
     def test_rotation_keeps_both_keys_and_can_be_repeated(self):
         first_file, second_file = self.get_path("first.key"), self.get_path("second.key")

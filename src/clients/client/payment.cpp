@@ -2,7 +2,6 @@
 
 #include "base/hex.hpp"
 #include "client/nonce_choice.hpp"
-#include "ledger/salted_signature.hpp"
 
 namespace proofledger {
 namespace {
@@ -15,20 +14,6 @@ SubmissionResult mark_repeat(SubmissionResult result) {
   return result;
 }
 
-void sign_with_attempt_id(Transaction& transaction, const Hash& chain_id, const SigningKey& key,
-                          const AttemptId& attempt_id) {
-  SignatureSalt salt;
-  std::ranges::copy(attempt_id.bytes, salt.bytes.begin());
-  sign_transaction_with_salt(transaction, chain_id, key, salt);
-}
-
-bool has_attempt_id(const Transaction& transaction, const Hash& chain_id, const SigningKey& key,
-                    const AttemptId& attempt_id) {
-  Transaction expected = transaction;
-  sign_with_attempt_id(expected, chain_id, key, attempt_id);
-  return expected == transaction;
-}
-
 /// Returns true if `retry` is `original` without its generated reference.
 bool omits_generated_reference(const Operation& retry, const Operation& original) {
   return !has_caller_reference(original) && is_same_operation(retry, replace_reference(original, {}));
@@ -39,9 +24,12 @@ bool omits_generated_reference(const Operation& retry, const Operation& original
 Result<SubmissionResult> resolve_chosen_nonce(const OperationRequest& request, const Transaction& transaction,
                                               Height final_height, SubmissionResult result) {
   if (!result.is_repeat && result.status != SubmissionStatus::conflict) return result;
-  // Only on_signed discloses the nonce, so a retry follows that call.
+  const std::optional<AttemptId> attempt_id = find_attempt_id(transaction);
+  if (result.is_repeat && attempt_id && attempt_id == find_attempt_id(result.transaction)) return result;
+  // Only on_signed discloses the nonce, so a retry follows that call, and has its nonce from the caller.
   const bool may_be_retry =
       request.on_signed && result.get_height() > final_height &&
+      find_nonce_origin(result.transaction) != NonceOrigin::client &&
       (result.is_repeat || omits_generated_reference(result.transaction.operation, transaction.operation));
   if (!may_be_retry) {
     result.status = SubmissionStatus::conflict;
@@ -59,8 +47,7 @@ Result<SubmissionResult> resolve_chosen_nonce(const OperationRequest& request, c
 
 // Verification accepts only canonical signatures, so nobody without the key can turn this one into another.
 Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
-                                         const SignedHandler& on_signed, const KeySeeds& cosigner_key_seeds,
-                                         const std::optional<AttemptId>& attempt_id) {
+                                         const SignedHandler& on_signed, const KeySeeds& cosigner_key_seeds) {
   const Hash& chain_id = client.get_chain().chain_id;
   transaction.format = TransactionFormat::version_2;
   Result<SigningContext> context = client.get_signing_context();
@@ -68,11 +55,7 @@ Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, 
   while (true) {
     transaction.generation = context->generation;
     PROOFLEDGER_RETURN_IF_ERROR(sign_cosignatures(transaction, chain_id, key.get_public_key(), cosigner_key_seeds));
-    if (attempt_id) {
-      sign_with_attempt_id(transaction, chain_id, key, *attempt_id);
-    } else {
-      sign_transaction_randomized(transaction, chain_id, key);
-    }
+    sign_transaction_randomized(transaction, chain_id, key);
     if (on_signed) on_signed(transaction);
     Result<SubmissionResult> result = client.submit_and_wait(transaction);
     PROOFLEDGER_RETURN_IF_ERROR(result);
@@ -99,7 +82,15 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
   const Operation& earlier = result.transaction.operation;
   if (is_same_payment(transaction, result.transaction) || omits_generated_reference(transaction.operation, earlier) ||
       omits_generated_reference(earlier, transaction.operation)) {
-    return mark_repeat(std::move(result));
+    const std::optional<AttemptId> attempt_id = find_attempt_id(transaction);
+    if (!attempt_id || attempt_id == find_attempt_id(result.transaction)) return mark_repeat(std::move(result));
+    return make_error(
+        "possible_duplicate",
+        "an equal transaction without attempt id {} used nonce {} of wallet {}, and has the outcome {} at height {}; "
+        "this one had no effect. That is another payment only if this nonce and id are the last that the command "
+        "printed, and every retry had both",
+        format_hex(*attempt_id), transaction.nonce, transaction.sender, get_outcome_name(result.get_record().outcome),
+        result.get_height());
   }
   if (!is_same_operation(transaction.operation, replace_reference(earlier, {}))) return result;
   return make_error(
@@ -111,41 +102,26 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
       format_hex(find_reference(earlier).value()));
 }
 
-Error make_attempt_id_error(std::string_view outcome) {
-  return {
-      "possible_duplicate",
-      fmt::format("an equal transaction used the nonce, and has the outcome {}; this one had no effect. It is another "
-                  "payment, unless a retry without the attempt id sent it, or the wallet's key has changed since",
-                  outcome)};
-}
-
 Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request) {
   Transaction transaction{
       .sender = request.sender, .operation = request.operation, .expiry_time_ms = request.expiry_time_ms};
+  const Result<SigningContext> context = client.get_signing_context();
+  PROOFLEDGER_RETURN_IF_ERROR(context);
   const auto send = [&](Nonce nonce) {
     return client.choose_expiry_height(request.validity).and_then([&](Height expiry_height) {
       transaction.nonce = nonce;
       transaction.expiry_height = expiry_height;
-      return sign_and_submit(client, key, transaction, request.on_signed, request.cosigner_key_seeds,
-                             request.attempt_id);
+      if (request.attempt_id) {
+        set_attempt_id(transaction, *request.attempt_id, request.nonce ? NonceOrigin::caller : NonceOrigin::client);
+        if (request.expiry_time_ms == 0) transaction.expiry_time_ms = choose_expiry_time_ms(*context, request.validity);
+      }
+      return sign_and_submit(client, key, transaction, request.on_signed, request.cosigner_key_seeds);
     });
   };
-  const auto is_own_attempt = [&](const SubmissionResult& result) {
-    return request.attempt_id &&
-           has_attempt_id(result.transaction, client.get_chain().chain_id, key, *request.attempt_id);
-  };
-  if (request.nonce) {
-    Result<SubmissionResult> result =
-        send(*request.nonce).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
-    if (!result || !result->is_repeat || !request.attempt_id || is_own_attempt(*result)) return result;
-    return tl::unexpected(make_attempt_id_error(get_outcome_name(result->get_record().outcome)));
-  }
+  if (request.nonce) return send(*request.nonce).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
   if (request.generates_reference) transaction.operation = replace_reference(request.operation, generate_reference());
-  const Result<SigningContext> context = client.get_signing_context();
-  PROOFLEDGER_RETURN_IF_ERROR(context);
   return send_with_unused_nonce(client, request.sender, [&](Nonce nonce) {
-    return send(nonce).and_then([&](SubmissionResult result) -> Result<SubmissionResult> {
-      if (result.is_repeat && is_own_attempt(result)) return result;
+    return send(nonce).and_then([&](SubmissionResult result) {
       return resolve_chosen_nonce(request, transaction, context->height, std::move(result));
     });
   });

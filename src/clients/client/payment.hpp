@@ -2,16 +2,13 @@
 
 // Payments with nonces, which every wallet accepts. See client/payer.hpp for idempotency keys.
 
+#include "client/attempt_id.hpp"
 #include "client/operation_reference.hpp"
 #include "client/signing.hpp"
 
 namespace proofledger {
 
 using SignedHandler = std::function<void(const Transaction&)>;
-
-/// A random value that tells one payment from an equal one which chose the same nonce. It salts the signature of each
-/// of the payment's transactions, so only the holder of the key can test it.
-using AttemptId = FixedBytes<8, struct AttemptIdTag>;
 
 struct Payment {
   AccountId sender = 0;
@@ -41,26 +38,23 @@ struct OperationRequest {
   /// The key of each account that a cosignature of `operation` names.
   KeySeeds cosigner_key_seeds;
   SignedHandler on_signed;
-  /// With `nonce`, an equal transaction with another attempt id is no repeat, but fails with "possible_duplicate".
+  /// New without `nonce`, and otherwise that of the payment to retry. With it, `validity` sets an expiry time.
   std::optional<AttemptId> attempt_id;
 };
 
 /// Signs `transaction` in format 2 with a randomized signature, submits it, and waits for its result, in which it sets
 /// is_repeat. It signs again if the generation has changed.
 Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
-                                         const SignedHandler& on_signed = {}, const KeySeeds& cosigner_key_seeds = {},
-                                         const std::optional<AttemptId>& attempt_id = {});
+                                         const SignedHandler& on_signed = {}, const KeySeeds& cosigner_key_seeds = {});
 
 /// Calls `send` with unused nonces of `sender`, until the result is not a conflict.
 Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender,
                                                 const std::function<Result<SubmissionResult>(Nonce)>& send);
 
 /// Turns `result` into a repeat if its operation is that of `transaction`, apart from a random reference that one of
-/// them omits. Fails with "reference_required" if `transaction` lacks only the reference that the other's caller gave.
+/// them omits. Fails with "reference_required" if `transaction` lacks only the reference that the other's caller gave,
+/// and with "possible_duplicate" if the other lacks the attempt id of `transaction`.
 Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, SubmissionResult result);
-
-/// Returns the error for an equal transaction with `outcome`, which does not show the attempt id of a retry.
-Error make_attempt_id_error(std::string_view outcome);
 
 /// The form of send_payment() for any operation.
 Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request);

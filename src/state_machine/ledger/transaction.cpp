@@ -5,7 +5,6 @@
 #include "base/assert.hpp"
 #include "crypto/ed25519_bulk.hpp"
 #include "ledger/cosigner_message.hpp"
-#include "ledger/salted_signature.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
@@ -153,12 +152,6 @@ void sign_transaction(Transaction& transaction, const Hash& chain_id, const Sign
 void sign_transaction_randomized(Transaction& transaction, const Hash& chain_id, const SigningKey& key) {
   transaction.public_key = key.get_public_key();
   transaction.signature = key.sign_randomized(compute_signed_digest(transaction, chain_id).bytes);
-}
-
-void sign_transaction_with_salt(Transaction& transaction, const Hash& chain_id, const SigningKey& key,
-                                const SignatureSalt& salt) {
-  transaction.public_key = key.get_public_key();
-  transaction.signature = sign_with_salt(key, compute_signed_digest(transaction, chain_id).bytes, salt);
 }
 
 void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id, std::vector<KeySeed> seeds) {

@@ -67,6 +67,7 @@ class OperationRun {
   Result<CommandOutput> run() {
     PROOFLEDGER_RETURN_IF_ERROR(choose_key());
     PROOFLEDGER_RETURN_IF_ERROR(add_cosigners());
+    choose_attempt_id();
     const bool is_draft = !options_.draft_file.empty();
     if (key_.idempotency_key && (is_draft || !get_cosignatures(transaction_.operation).empty())) {
       PROOFLEDGER_RETURN_IF_ERROR(plan_attempts());
@@ -74,7 +75,7 @@ class OperationRun {
     }
     if (is_draft) return write_draft();
     const Result<KeySeeds> key_seeds = load_signer_keys();
-    if (!key_seeds) return report_without_signing(key_seeds.error());
+    if (!key_seeds) return report_earlier_result(submission_, connection_, transaction_, key_seeds.error());
     return key_.idempotency_key ? send_with_key(*key_seeds) : send_with_nonce(*key_seeds);
   }
 
@@ -96,6 +97,15 @@ class OperationRun {
     if (submission_.is_key_generated) key_.idempotency_key = generate_idempotency_key();
     submission_.idempotency_key = key_.idempotency_key;
     return {};
+  }
+
+  /// Without a reference of the caller's, the random one identifies the payment, so it needs no attempt id.
+  void choose_attempt_id() {
+    if (options_.attempt_id) {
+      set_attempt_id(transaction_, *options_.attempt_id, NonceOrigin::caller);
+    } else if (!key_.idempotency_key && !options_.nonce && options_.reference) {
+      set_attempt_id(transaction_, generate_attempt_id(), NonceOrigin::client);
+    }
   }
 
   Status add_cosigners() {
@@ -188,13 +198,6 @@ class OperationRun {
     return key_seeds;
   }
 
-  /// Without the key, an earlier transaction cannot be shown to have the attempt id.
-  Result<CommandOutput> report_without_signing(const Error& refusal) const {
-    Result<CommandOutput> output = report_earlier_result(submission_, connection_, transaction_, refusal);
-    if (!output || !options_.attempt_id || !output->json.contains("outcome")) return output;
-    return tl::unexpected(make_attempt_id_error(output->json.at("outcome").as_string()));
-  }
-
   /// Returns nothing without `validity_seconds`.
   Result<std::optional<uint64_t>> choose_expiry_time(std::optional<uint32_t> validity_seconds) const {
     if (!validity_seconds) return std::nullopt;
@@ -221,12 +224,8 @@ class OperationRun {
                              .nonce = options_.nonce,
                              .generates_reference = !options_.reference,
                              .expiry_time_ms = expiry_time_ms->value_or(0),
-                             .cosigner_key_seeds = key_seeds};
-    request.attempt_id = options_.attempt_id;
-    // Without a reference of the caller's, the random one identifies the payment.
-    if (!options_.nonce && options_.reference)
-      get_native_random_source().fill_bytes(request.attempt_id.emplace().bytes);
-    submission_.attempt_id = request.attempt_id;
+                             .cosigner_key_seeds = key_seeds,
+                             .attempt_id = find_attempt_id(transaction_)};
     if (options_.validity_seconds) request.validity += *options_.validity_seconds * 1s;
     // Equal openings have no reference that tells them apart, so a printed nonce would not identify one.
     if (find_reference(plan_.operation)) request.on_signed = std::bind_front(print_retry_options, submission_);
@@ -249,7 +248,7 @@ class OperationRun {
     const Result<SigningContext> context = client_.get_signing_context();
     PROOFLEDGER_RETURN_IF_ERROR(context);
     transaction_.generation = context->generation;
-    transaction_.expiry_height = no_expiry_height;
+    if (!find_attempt_id(transaction_)) transaction_.expiry_height = no_expiry_height;
     transaction_.expiry_time_ms =
         choose_expiry_time_ms(*context, options_.validity_seconds.value_or(default_draft_validity_seconds) * 1s);
     TransactionDraft draft{get_chain_id(), transaction_, key_.idempotency_key};

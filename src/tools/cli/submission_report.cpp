@@ -19,9 +19,8 @@ std::string format_retry_options(const SubmissionRequest& request, const Transac
     return "the same --idempotency-key" + (sender.empty() ? "" : " and" + sender);
   if (request.idempotency_key) return fmt::format("--idempotency-key {}{}", *request.idempotency_key, sender);
   const ClientReference reference = find_reference(transaction.operation).value_or(ClientReference());
-  return fmt::format("--nonce {}{}{}{}", transaction.nonce,
-                     reference == ClientReference{} ? "" : " --reference " + format_hex(reference), sender,
-                     request.attempt_id ? " --attempt " + format_hex(*request.attempt_id) : "");
+  return fmt::format("{}{}{}", format_nonce_options(transaction),
+                     reference == ClientReference{} ? "" : " --reference " + format_hex(reference), sender);
 }
 
 /// `failure` is set unless the operation was applied.
@@ -69,6 +68,11 @@ std::string describe_next_attempt(const PaymentResult& result) {
 }
 
 }  // namespace
+
+std::string format_nonce_options(const Transaction& transaction) {
+  const std::optional<AttemptId> attempt_id = find_attempt_id(transaction);
+  return fmt::format("--nonce {}{}", transaction.nonce, attempt_id ? " --attempt " + format_hex(*attempt_id) : "");
+}
 
 void print_retry_options(const SubmissionRequest& request, const Transaction& transaction) {
   print_progress("sending with " + format_retry_options(request, transaction));

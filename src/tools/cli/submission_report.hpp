@@ -26,8 +26,10 @@ struct SubmissionRequest {
   std::string failure_message = "the transaction had no effect";
   /// See PlannedOperation.
   std::string sender_option;
-  std::optional<AttemptId> attempt_id;
 };
+
+/// Returns the --nonce of `transaction`, and its --attempt if it has one.
+std::string format_nonce_options(const Transaction& transaction);
 
 /// Prints the options that make a repeated command the same transaction, on standard error.
 void print_retry_options(const SubmissionRequest& request, const Transaction& transaction);

@@ -202,10 +202,9 @@ Result<CommandOutput> submit_draft(const SubmissionRequest& request, Client& cli
     PROOFLEDGER_RETURN_IF_ERROR(client.check_chain());
     payment.error = describe_missing_receipt(*result);
   }
-  return make_error(payment.error->code,
-                    "{}; to retry without paying twice, submit this file again, or draft it again with {}",
-                    payment.error->message,
-                    transaction.payment ? "its --idempotency-key" : fmt::format("--nonce {}", transaction.nonce));
+  return make_error(
+      payment.error->code, "{}; to retry without paying twice, submit this file again, or draft it again with {}",
+      payment.error->message, transaction.payment ? "its --idempotency-key" : format_nonce_options(transaction));
 }
 
 Result<CommandOutput> run_submit(const DraftOptions& options) {
