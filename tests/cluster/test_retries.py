@@ -155,6 +155,22 @@ class DraftTest(DealCase):
             self.assertEqual(self.run_command("transaction", "submit", first), outcome)
         self.assertEqual(self.get_balance(21), "1000020.00")
 
+    def test_equal_format_1_drafts_with_one_nonce_do_not_both_succeed(self):
+        outputs = []
+        for expiry_height in 2**30, 2**31:
+            path, _ = self.create_draft("transfer", "--from", 42, to=43, amount=10, reference="rent")
+            content = json.loads(path.read_text())
+            for field in "format", "generation", "expiry_time_ms":
+                del content["transaction"][field]
+            del content["transaction"]["operation"]["currency"]
+            content["transaction"].update(nonce=str(3 << 62), expiry_height=str(expiry_height))
+            path.write_text(json.dumps(content))
+            self.sign_draft(path, [42])
+            outputs.append(self.try_command("transaction", "submit", path))
+        self.assertEqual(self.get_balance(43), "1000010.00")
+        with expect_known_failure("a draft of an earlier version has no attempt id"):
+            self.assertEqual([output["ok"] for output in outputs], [True, False])
+
     def test_draft_and_its_retry_share_an_attempt_id(self):
         transfer = "transfer", "--from", 24, "--to", 25, "--amount", 10, "--reference", "rent"
         for step in (1, -1):
