@@ -659,7 +659,8 @@ components:
       in: query
       description: >-
         HEIGHT-HASH_PREFIX of a final block that the client has seen. If the producer has another final header at that
-        height, it does nothing and responds with 409 `chain_mismatch`. Every endpoint that needs a token accepts it.
+        height, it does nothing and responds with 409 `chain_mismatch`.
+        Until that height is final there, a submission gets 404 `not_found`. Every endpoint that needs a token accepts it.
       schema: {type: string, pattern: "^[0-9]+-[0-9a-f]{16}$"}
     Proof:
       name: proof

@@ -12,7 +12,7 @@ unproven header hashes, and cached the result for a second. Pruned headers, thre
 | Question | Options | Choice |
 |---|---|---|
 | Freshness of a new payment's receipt | Rule 2 for each batch costs quota, and `attemptTimeoutMs` beside a silent URL. Comparing the block's timestamp with the client's clock trusts two clocks. | None is needed: a block with a transaction that the call has just signed is later than the call's start. A random part of `expiry_time_ms` keeps those bytes from having existed before. |
-| A rollback of every disk, after which the chain has passed the head | A header query for each batch; or the head as a parameter of the submission | The parameter. An honest producer refuses before anything is paid, and must prove its other header. While the chain is lower, the first receipt is the evidence, so that one batch is paid, once. |
+| A rollback of every disk, after which the chain has passed the head | A header query for each batch; or the head as a parameter of the submission | The parameter. An honest producer refuses before anything is paid, and must prove its other header. It also refuses while its chain is lower; the first version let one batch through, until a review objected. The client then stops once two producers have stayed below its head for `attemptTimeoutMs`. |
 | Remember that a URL is silent, and stop waiting for it? | It removes 4 s from each read beside a silent one of two URLs. But a slow honest URL that has just returned is then ignored, and the other can replay. | Only within one call or stream |
 | A new client gets a lost chain from one URL and the generation from another | Failing would let one liar block every client. Preferring the higher generation would let retired keys replace a chain. | Within an epoch, the current validators have certified the generation, so the replay is rejected. Across conflicting hand-overs nothing is preferred: `chain_mismatch`. |
 

@@ -141,6 +141,8 @@ TEST_F(HttpHistoryTest, KnownBlockOfAnotherChainPreventsAdmission) {
   const Transaction transfer = make_transfer({.nonce = 1});
   post(transfer, {{"known_block", fmt::format("1-{}", lost_hash_prefix)}});
   expect_problem(take_body(409), "chain_mismatch", false);
+  post(transfer, {{"known_block", fmt::format("2-{}", lost_hash_prefix)}});
+  expect_problem(take_body(404), "not_found", true);
   post(transfer, {{"known_block", "1"}});
   expect_problem(take_body(400), "parameter_invalid", false);
   EXPECT_TRUE(lane.empty());

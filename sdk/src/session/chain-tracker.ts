@@ -178,7 +178,20 @@ export class ChainTracker {
 
   async #updateHead(scope: QueryScope): Promise<void> {
     const [startTimeMs, startHead] = [performance.now(), this.#head];
-    const queryProducer = (producer: Producer) => this.#queryHead(producer, startHead);
+    const lowerProducers = new Set<Producer>();
+    const queryProducer = async (producer: Producer) => {
+      const answer = await this.#queryHead(producer, startHead);
+      if (startHead === undefined || answer.replacedBlock !== undefined || this.#isLost(startHead.block, answer))
+        return answer;
+      this.#rejectLostBlock(producer, answer.block, startHead);
+      // A current state is below a final block only until the holders release that block, unless it is lost.
+      const hasWaited = performance.now() - startTimeMs >= this.pool.attemptTimeoutMs;
+      if (hasWaited && answer.block.height < startHead.block.height) lowerProducers.add(producer);
+      if (lowerProducers.size >= Math.min(2, this.pool.listProducers().length))
+        throw this.#recordMismatch(startHead.block);
+      checkHeight(producer, answer.block, startHead.block.height);
+      return answer;
+    };
     let answers: HeadAnswer[];
     try {
       answers = await this.pool.collectAnswers(scope, queryProducer, { answerCount: 2, hedgeDelayMs });
@@ -225,17 +238,7 @@ export class ChainTracker {
       return requestRegistry();
     });
     const registry = await verifyRegistryProof(this.chain, proof, createHandoverSource(producer));
-    const answer = {
-      block: new FinalBlock(proof.finality),
-      generations: registry.generations,
-      registry,
-      replacedBlock,
-    };
-    if (head !== undefined && replacedBlock === undefined && !this.#isLost(head.block, answer)) {
-      this.#rejectLostBlock(producer, answer.block, head);
-      checkHeight(producer, answer.block, head.block.height);
-    }
-    return answer;
+    return { block: new FinalBlock(proof.finality), generations: registry.generations, registry, replacedBlock };
   }
 
   /** Throws unless the chain of `latest` has the head. */

@@ -16,6 +16,8 @@ export interface LastAttempt extends UsedAttempt {
   isOwn?: boolean;
 }
 
+const laggingFailureCountMax = 3;
+
 interface Lookup {
   id: string;
   scope: CallScope;
@@ -84,8 +86,10 @@ export class AttemptRunner {
       if (!(last instanceof Error)) return last;
       if (tracker.mismatch !== undefined) throw tracker.mismatch;
       deadline.lastError = last;
-      // Only a verified head can confirm these refusals.
-      const needsHead = hasErrorCode(last, ...headRefusalCodes);
+      // Only a verified head can confirm these refusals. A producer that lacks the head's block usually just lags.
+      const needsHead =
+        hasErrorCode(last, ...headRefusalCodes) ||
+        (hasErrorCode(last, "not_found") && failureCount >= laggingFailureCountMax);
       if (needsHead) await tracker.fetchHead(scope);
       (failures ??= pool.createFailureLog()).errors.set(producer, needsHead ? new Error(last.message) : last);
       const refusal = failures.findConfirmedRefusal();

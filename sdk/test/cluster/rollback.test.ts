@@ -17,6 +17,7 @@ void describe("after a rollback of every disk, which no generation declares", ()
   const wallets: Wallet[] = [];
   const cleanups: (() => void)[] = [];
   const reports: string[] = [];
+  let ignoresKnownBlock = false;
   let lostPayment: FinalOutcome;
   let lostCursor: string;
 
@@ -55,9 +56,9 @@ void describe("after a rollback of every disk, which no generation declares", ()
     await cluster.advanceChain((await cluster.createClient().getRegistry()).height + 30);
     const url = await startMockProducer({ after: (cleanup) => cleanups.push(cleanup) }, ({ path, body, forward }) => {
       if (path === "/v1/conflicts") reports.push(body);
-      return forward(cluster.listUrls()[0]);
+      return forward(cluster.listUrls()[0], ignoresKnownBlock ? path.replace(/.known_block=.*/, "") : path);
     });
-    for (const account of [10, 11, 12]) {
+    for (const account of [10, 11, 13, 12]) {
       const wallet = await cluster.createWallet(account, cluster.createClient({ urls: [url] }));
       lostPayment = await wallet.pay(createRequest("lost"));
       wallets.push(wallet);
@@ -70,24 +71,29 @@ void describe("after a rollback of every disk, which no generation declares", ()
     await cluster.stop();
   });
 
-  test("a wallet stops at its first receipt while the chain is lower, and reports the evidence", async () => {
+  test("a wallet pays nothing while the chain is lower, and reports the evidence", async () => {
     const wallet = wallets[0] ?? assert.fail();
     for (const idempotencyKey of ["first", "second"])
       assert.equal(await getResultCode(wallet.pay(createRequest(idempotencyKey))), "chain_mismatch");
     await waitUntil(() => reports.length === 1);
     const newWallet = await cluster.createWallet(10);
-    assert.equal(await getResultCode(newWallet.getStatus("second")), "unknown");
-    await newWallet.pay(createRequest("first"));
-    await assertPaidTotal(newWallet, 1n);
+    await assertPaidTotal(newWallet, 0n);
+  });
+
+  test("a wallet stops at the receipt of a producer that ignores its known block", async () => {
+    ignoresKnownBlock = true;
+    assert.equal(await getResultCode(wallets[2]?.pay(createRequest("first")) ?? assert.fail()), "chain_mismatch");
+    ignoresKnownBlock = false;
+    await waitUntil(() => reports.length === 2);
   });
 
   test("a wallet pays nothing once the chain is higher", async () => {
     await cluster.advanceChain(lostPayment.height + 5);
-    const [, payingWallet = assert.fail(), readingWallet = assert.fail()] = wallets;
+    const [, payingWallet = assert.fail(), , readingWallet = assert.fail()] = wallets;
     assert.equal(await getResultCode(payingWallet.pay(createRequest("first"))), "chain_mismatch");
     await assert.rejects(readingWallet.getAccount(), { code: "chain_mismatch", lastCommonHeight: undefined });
-    await waitUntil(() => reports.length === 3);
-    assert.deepEqual(JSON.parse(reports[2] ?? ""), { finality: lostPayment.receipt.proof.finality });
+    await waitUntil(() => reports.length === 4);
+    assert.deepEqual(JSON.parse(reports[3] ?? ""), { finality: lostPayment.receipt.proof.finality });
     await assertPaidTotal(await cluster.createWallet(11), 0n);
   });
 

@@ -12,7 +12,7 @@ export interface MockRequest {
   /** The rows of a batch submission; otherwise empty. */
   transactions: Transaction[];
   /** Returns a real producer's response to this request. */
-  forward: <Response = unknown>(url: string) => Promise<Response>;
+  forward: <Response = unknown>(url: string, path?: string) => Promise<Response>;
 }
 
 /** Answers with the JSON that `respond` returns, under its `status` if it has one. Returns the URL. */
@@ -28,10 +28,10 @@ export async function startMockProducer(
         path,
         body,
         transactions: isSubmission ? (JSON.parse(body) as { transactions: Transaction[] }).transactions : [],
-        async forward<Response>(url: string) {
+        async forward<Response>(url: string, forwardedPath = path) {
           const options = body === "" ? {} : { method: "POST", body };
           const headers = { "content-type": "application/json" };
-          return (await (await fetch(url + path, { ...options, headers })).json()) as Response;
+          return (await (await fetch(url + forwardedPath, { ...options, headers })).json()) as Response;
         },
       });
       const { status } = json as { status?: unknown };

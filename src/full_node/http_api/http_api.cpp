@@ -72,8 +72,13 @@ size_t estimate_memory(RouteKind kind, const HttpRequest& request) {
   return 16 * request_base_size + row_size + page_entry_size * HttpParameters({}, request.query).take_limit();
 }
 
-/// A header that is pruned, unreadable or not final here contradicts nothing.
-Status check_known_block(const HeaderStore& header_store, const KnownBlock& block) {
+/// A header that is pruned or unreadable contradicts nothing. One that is not final here may be lost, so it prevents a
+/// submission, but no read.
+Status check_known_block(const HeaderStore& header_store, RouteKind kind, const KnownBlock& block) {
+  const Height final_height = header_store.get_last_header().height;
+  if (block.height > final_height && (kind == RouteKind::submission || kind == RouteKind::batch)) {
+    return make_error("not_found", "known_block has height {}, but the final height is {}", block.height, final_height);
+  }
   const Result<std::string> prefix = read_hash_prefix(header_store, block.height);
   if (!prefix || *prefix == block.hash_prefix) return {};
   return make_error("chain_mismatch", "the final header at height {} has the hash prefix {}, but known_block has {}",
@@ -82,14 +87,19 @@ Status check_known_block(const HeaderStore& header_store, const KnownBlock& bloc
 
 void start_after_check(const Route& route, const HttpExchangePtr& exchange, const KnownBlock& known_block,
                        const HttpParameters& parameters, const std::string& body) {
-  exchange->run_on_worker(
-      std::bind_front(check_known_block, std::cref(exchange->get_service().get_header_store()), known_block),
-      [&route, exchange, parameters = parameters, body = body](const Status& status) mutable {
-        if (!status) return exchange->finish([status] { return make_problem_response(409, status.error(), false); });
-        if (const Status start_status = route.start(exchange, parameters, body); !start_status) {
-          exchange->reject_request(start_status.error());
-        }
-      });
+  exchange->run_on_worker(std::bind_front(check_known_block, std::cref(exchange->get_service().get_header_store()),
+                                          route.kind, known_block),
+                          [&route, exchange, parameters = parameters, body = body](const Status& status) mutable {
+                            if (!status) {
+                              return exchange->finish([error = status.error()] {
+                                const bool is_retryable = error.code == "not_found";
+                                return make_problem_response(is_retryable ? 404 : 409, error, is_retryable);
+                              });
+                            }
+                            if (const Status start_status = route.start(exchange, parameters, body); !start_status) {
+                              exchange->reject_request(start_status.error());
+                            }
+                          });
 }
 
 class ClientApi {
