@@ -21,5 +21,9 @@ certificate of the same epoch number is invalid, and so become the only availabl
 
 It also waited beyond `attemptTimeoutMs` only for two exhausted quotas. During a recovery every honest producer is `not_ready`, which left a liar as the only answer. Two such refusals now count too.
 
-**What remains.** If every other URL is unavailable for `attemptTimeoutMs`, one URL can replay a lost chain. A client cannot distinguish that from an honest URL beside silent ones,
-since it receives the same bytes in both cases; waiting longer would turn one silent URL of two into a halt.
+A review then showed that three or more URLs need no such fallback, since two answers tolerate one silent URL. The head now always needs two of them. The cost is that a client with one live URL of three cannot read.
+
+One URL's permanent refusal also ended a call once the other had timed out. On a loaded machine that let a liar fail three tests, so a refusal needs two producers again.
+
+**What remains.** With two URLs, one can replay a lost chain while the other is unavailable for `attemptTimeoutMs`. The client receives the same bytes from an honest URL beside a silent one, so it must
+either trust that URL or let one silent URL block every read. Heads that a read quorum signs with the client's challenge would remove that choice; they are not built.

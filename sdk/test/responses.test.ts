@@ -77,6 +77,16 @@ test("a permanent refusal is reported only with a code that two producers gave",
   await assert.rejects(new Client({ genesis, urls }).getAccount(1), { code: "forbidden" });
 });
 
+test("one URL's permanent refusal does not end a call while the other is slower than attemptTimeoutMs", async (context) => {
+  let requestCount = 0;
+  const respondLate = () =>
+    requestCount++ < 2 ? withholdResponse() : { results: [{ status: "pending", resubmit: false }], proofs: [] };
+  const handlers = [() => createRefusal("forbidden", false), respondLate];
+  const urls = await Promise.all(handlers.map((handler) => startMockProducer(context, addRegistry(handler))));
+  const client = new Client({ genesis, urls, attemptTimeoutMs: 1000 });
+  assert.equal(await getResultCode(client.getStatus({ sender: 1, nonce: 0n })), "pending");
+});
+
 test("a hedged query passes producers that never answer, and stays at those that do", async () => {
   const pool = new ProducerPool(
     [1, 2, 3, 4].map((index) => `https://producer-${index}.invalid`),

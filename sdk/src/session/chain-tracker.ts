@@ -194,7 +194,13 @@ export class ChainTracker {
     };
     let answers: HeadAnswer[];
     try {
-      answers = await this.pool.collectAnswers(scope, queryProducer, { answerCount: 2, hedgeDelayMs });
+      // Of three producers, two answer although one is faulty.
+      const requiresSecondAnswer = this.pool.listProducers().length > 2;
+      answers = await this.pool.collectAnswers(scope, queryProducer, {
+        answerCount: 2,
+        requiresSecondAnswer,
+        hedgeDelayMs,
+      });
       // One answer can have brought the hand-over that another contradicts.
       for (const { block } of answers) this.chain.checkEpochEnd(block.finality);
     } catch (error) {

@@ -51,7 +51,7 @@ export class ProducerPool {
   }
 
   createFailureLog(): FailureLog {
-    return new FailureLog(this.#producers.length, this.attemptTimeoutMs);
+    return new FailureLog(this.#producers.length);
   }
 
   /** Returns the first answer. */

@@ -18,6 +18,8 @@ export type Query<Value> = (producer: Producer) => Promise<Value>;
 export interface QueryOptions<Value> {
   /** With 2, the query ends with one answer only if every other producer is unavailable. */
   answerCount: 1 | 2;
+  /** With it, one answer never suffices. */
+  requiresSecondAnswer?: boolean;
   /** Its answer is known, and counts as one. */
   firstProducer?: Producer;
   /** Without it, the next producer is asked only after a failure. */
@@ -131,7 +133,8 @@ export class QueryRun<Value> {
       const conflict = [...this.#failures.errors.values()].find(
         (error) => error instanceof VerificationError && error.code === "chain_mismatch",
       );
-      this.#settle(conflict ?? [...this.#answers]);
+      if (conflict !== undefined || this.options.requiresSecondAnswer !== true)
+        this.#settle(conflict ?? [...this.#answers]);
     }
   }
 

@@ -30,23 +30,16 @@ export function waitBeforeRetry(error: Error, failureCount: number): Promise<voi
 /** The last failure of each producer for one request. */
 export class FailureLog {
   readonly errors = new Map<Producer, Error>();
-  readonly #startTimeMs = performance.now();
 
-  constructor(
-    private readonly producerCount: number,
-    private readonly attemptTimeoutMs: number,
-  ) {}
+  constructor(private readonly producerCount: number) {}
 
   /**
    * Returns the error that ends the request, if there is one. One producer may lie, so a permanent refusal counts once two
-   * have given its code, or no other has been reachable for `attemptTimeoutMs`. Only all of them can tell that data is
-   * pruned everywhere.
+   * have given its code. Only all of them can tell that data is pruned everywhere.
    */
   findConfirmedRefusal(): LedgerError | undefined {
     const errors = [...this.errors.values()];
-    const unreachableCount = errors.filter((error) => hasErrorCode(error, "unreachable")).length;
-    const hasWaited = performance.now() - this.#startTimeMs >= this.attemptTimeoutMs;
-    const countMin = Math.min(2, this.producerCount - (hasWaited ? unreachableCount : 0));
+    const countMin = Math.min(2, this.producerCount);
     const refusals = errors.filter(isPermanent);
     return refusals.find((refusal) =>
       isHistoryUnavailable(refusal)

@@ -208,7 +208,16 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
     assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
   });
 
-  test("is not reported by the only reachable URL, whose client stops once another answers", async (context) => {
+  test("is not reported while two of three URLs are unreachable for longer than attemptTimeoutMs", async (context) => {
+    const endTimeMs = performance.now() + 6000;
+    const beforeHonestRequest = () => {
+      assert.ok(performance.now() > endTimeMs);
+    };
+    const { client } = await createDeceivedClient(context, { urlCount: 3, beforeHonestRequest }, 4000);
+    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
+  });
+
+  test("is not reported by the only reachable one of two URLs, whose client stops once another answers", async (context) => {
     let isHonestUrlDown = true;
     const beforeHonestRequest = () => {
       assert.ok(!isHonestUrlDown);

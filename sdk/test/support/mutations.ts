@@ -28,9 +28,9 @@ const rows: Record<string, Row> = {
     "true",
     "cluster/lost-receipts",
   ],
-  "head: two transient refusals": [
-    "transport/query-run",
-    "hasErrorCode(error, ...transientRefusalCodes)",
+  "head: second answer of three URLs": [
+    tracker,
+    "this.pool.listProducers().length > 2",
     "false",
     "cluster/lost-receipts",
   ],
