@@ -726,3 +726,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-chain-head](sdk-chain-head.md): The SDK follows one verified head
 - [sdk-complete-history](sdk-complete-history.md): Streams and statements of the SDK detect omissions
 - [sdk-stateless-wallet](sdk-stateless-wallet.md): The SDK's wallet keeps no state
+- [exactly-once-acceptance](exactly-once-acceptance.md): Paying each key once through kills, an erased disk and a restore
+- [forked-histories](forked-histories.md): Checking histories with keys and lossy restores
+- [id-store](id-store.md): The id store: a trie with buffered pages
+- [snapshot-quarantine](snapshot-quarantine.md): A corrupt snapshot was deleted before it had a replacement

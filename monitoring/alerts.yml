@@ -118,6 +118,16 @@ groups:
         annotations:
           summary: The holder at {{ $labels.instance }} lacks {{ $value }} final blocks, and restores none.
 
+      - alert: ProofledgerIdStoreFailed
+        # The second operand covers a failure that precedes the first scrape of a holder.
+        expr: >
+          increase(proofledger_id_store_failures_total[15m]) > 0
+          or (proofledger_id_store_failures_total > 0
+          unless last_over_time(proofledger_id_store_failures_total[1h] offset 15m))
+        labels: {severity: warning}
+        annotations:
+          summary: The holder at {{ $labels.instance }} found a corrupt or unreadable page of payment ids.
+
       - alert: ProofledgerDataDeleted
         expr: proofledger_data_deleted == 1
         labels: {severity: critical}

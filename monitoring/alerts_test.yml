@@ -364,3 +364,26 @@ tests:
             exp_annotations:
               summary: The holder at a is running but not ready.
       - {alertname: ProofledgerHolderUnready, eval_time: 8m}
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_id_store_failures_total{job="proofledger", instance="a"}
+        values: 0x19 1x60
+      - series: proofledger_id_store_failures_total{job="proofledger", instance="failed-at-start"}
+        values: _x40 1x40
+    alert_rule_test:
+      - {alertname: ProofledgerIdStoreFailed, eval_time: 19m}
+      - alertname: ProofledgerIdStoreFailed
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: warning}
+            exp_annotations:
+              summary: The holder at a found a corrupt or unreadable page of payment ids.
+      - {alertname: ProofledgerIdStoreFailed, eval_time: 37m}
+      - alertname: ProofledgerIdStoreFailed
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: failed-at-start, severity: warning}
+            exp_annotations:
+              summary: The holder at failed-at-start found a corrupt or unreadable page of payment ids.
+      - {alertname: ProofledgerIdStoreFailed, eval_time: 57m}

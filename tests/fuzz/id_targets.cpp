@@ -96,6 +96,7 @@ bool run_witness(const SegmentWitness& witness) {
 std::vector<FuzzTarget> list_id_targets() {
   return {
       make_value_target<IdProof>("id_proof", make_proofs, run_proof),
+      make_id_download_target(),
       {"id_proof_json", make_proof_texts, run_proof_text},
       make_value_target<SegmentWitness>("id_witness", [] { return std::vector{get_ledger().witness}; }, run_witness)};
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "history/snapshot_quarantine.hpp"
 #include "ids/modelled_id_store.hpp"
 #include "storage/disk_faults.hpp"
 #include "support/bad_sector_file.hpp"
@@ -126,6 +127,24 @@ TEST_F(SnapshotIdsTest, PageWithValidChecksumMustMatchItsBucket) {
   writer.append_page(IdEntries{{ids.models.begin()->second.list_slots().at(0), {{UINT64_MAX, 1}}}});
   writer.commit();
   EXPECT_EQ(verify_snapshot(disk, 1), "corrupt");
+}
+
+TEST_F(SnapshotIdsTest, QuarantinedSnapshotKeepsItsPagesUntilItsHeightIsVerified) {
+  const auto page_path = write_one_snapshot(500);
+  const auto path = get_snapshot_path(snapshot_directory, 1);
+  quarantine_snapshot(disk, path);
+  disk.lose_power(PowerLossMode::drop_all);
+  EXPECT_THAT(list_snapshots(disk, snapshot_directory), testing::IsEmpty());
+  // A second snapshot of that height, which has no pages, must not overwrite the first.
+  SnapshotWriter::create(disk, path, {.height = 1})->commit();
+  quarantine_snapshot(disk, path);
+  EXPECT_FALSE(disk.exists(path));
+  for (const Height verified_height : {0, 1}) {
+    remove_quarantined_snapshots(disk, snapshot_directory, verified_height);
+    prune_snapshots(disk, snapshot_directory, 0);
+    EXPECT_EQ(disk.exists(page_path), verified_height == 0);
+  }
+  EXPECT_THAT(disk.list_directory(snapshot_directory), testing::IsEmpty());
 }
 
 TEST_F(SnapshotIdsTest, PagesStayWhileASnapshotCannotBeRead) {

@@ -3,6 +3,7 @@
 #include "base/assert.hpp"
 #include "history/snapshot_ids.hpp"
 #include "history/snapshot_limits.hpp"
+#include "history/snapshot_quarantine.hpp"
 #include "storage/height_name.hpp"
 
 namespace proofledger {
@@ -116,11 +117,16 @@ class ChunkedSnapshotWriter final : public SnapshotWriter {
 std::optional<std::vector<uint64_t>> list_used_page_files(FileSystem& file_system,
                                                           const std::filesystem::path& directory) try {
   std::vector<uint64_t> numbers;
-  for (const Height height : list_snapshots(file_system, directory)) {
-    const auto reader = SnapshotReader::open(file_system, get_snapshot_path(directory, height));
-    if (!reader && reader.error().code == "format_version_unsupported") return std::nullopt;
+  const auto append_page_files = [&](const std::filesystem::path& path) {
+    const auto reader = SnapshotReader::open(file_system, path);
     if (reader) std::ranges::copy(reader->get_page_files(), std::back_inserter(numbers));
+    return reader || reader.error().code != "format_version_unsupported";
+  };
+  for (const Height height : list_snapshots(file_system, directory)) {
+    if (!append_page_files(get_snapshot_path(directory, height))) return std::nullopt;
   }
+  // This listing is the later one, so it has any snapshot that another thread has quarantined during the loop.
+  if (!std::ranges::all_of(list_quarantined_snapshots(file_system, directory), append_page_files)) return std::nullopt;
   return numbers;
 } catch (const IoError&) {
   return std::nullopt;

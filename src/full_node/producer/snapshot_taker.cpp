@@ -1,5 +1,7 @@
 #include "producer/snapshot_taker.hpp"
 
+#include "history/snapshot_quarantine.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -24,6 +26,15 @@ constexpr Duration pause_duration_max = 80s;
 /// A write blocks the loading of a newer snapshot, which a replaying producer chooses once it has heard from its peers.
 constexpr Duration initial_pause_duration = 1s;
 constexpr Duration request_interval_min = 5s;
+
+/// The new snapshot of `height` shares page files with older ones, so it replaces a quarantined one only once all its
+/// pages have been read.
+void replace_quarantined_snapshots(FileSystem& file_system, const std::filesystem::path& directory, Height height) {
+  if (list_quarantined_snapshots(file_system, directory, height).empty()) return;
+  if (read_snapshot(file_system, get_snapshot_path(directory, height), [](auto /*accounts*/) {})) {
+    remove_quarantined_snapshots(file_system, directory, height);
+  }
+}
 
 }  // namespace
 
@@ -130,6 +141,7 @@ void SnapshotTaker::commit_snapshot() {
         std::exchange(writer_, nullptr)->commit();
         if (id_flush_) std::exchange(id_flush_, nullptr)->adopt_pages();
         FileSystem& file_system = dependencies_.runtime.file_system;
+        replace_quarantined_snapshots(file_system, dependencies_.directory, height);
         // A higher snapshot may belong to another chain, and must not displace this one.
         const auto higher_count = std::ranges::count_if(list_snapshots(file_system, dependencies_.directory),
                                                         [&](Height other) { return other > height; });

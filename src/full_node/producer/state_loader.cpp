@@ -2,6 +2,7 @@
 
 #include "base/hex.hpp"
 #include "history/snapshot_ids.hpp"
+#include "history/snapshot_quarantine.hpp"
 
 namespace proofledger {
 namespace {
@@ -64,7 +65,8 @@ Status check_genesis_accounts(FileSystem& file_system, const ChainContext& chain
 Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSource& epochs,
                                          const ProducerOptions& options, const BlockHeader& header,
                                          PageCheck page_check) {
-  const std::filesystem::path path = get_snapshot_path(get_snapshot_directory(options), header.height);
+  const std::filesystem::path directory = get_snapshot_directory(options);
+  const std::filesystem::path path = get_snapshot_path(directory, header.height);
   const auto chain = find_chain_after(epochs, header);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   Result<LedgerState> state;
@@ -74,9 +76,11 @@ Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSour
     // The error may be transient, so the file is not removed.
     return make_error("io_error", "{}", error.what());
   }
-  if (!state && (state.error().code == "corrupt" || state.error().code == "state_root_mismatch")) {
-    runtime.file_system.remove_file(path);
+  if (state && page_check == PageCheck::all_pages) {
+    remove_quarantined_snapshots(runtime.file_system, directory, header.height);
   }
+  if (!state && state.error().code == "corrupt") quarantine_snapshot(runtime.file_system, path);
+  if (!state && state.error().code == "state_root_mismatch") runtime.file_system.remove_file(path);
   return state;
 }
 

@@ -9,8 +9,8 @@ namespace proofledger {
 /// Which pages of ids the loading of a snapshot reads. A start leaves them to the scrubber, because they can be many.
 enum class PageCheck : uint8_t { none, all_pages };
 
-/// Loads the stored snapshot of the final `header`, and removes it if it is corrupt or has another state root. Fails
-/// with "io_error", and keeps the file, if it is unreadable. Blocking.
+/// Loads the stored snapshot of the final `header`. Quarantines it if it is corrupt, and removes it if it has another
+/// state root. Fails with "io_error", and keeps the file, if it is unreadable. Blocking.
 Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSource& epochs,
                                          const ProducerOptions& options, const BlockHeader& header,
                                          PageCheck page_check);

@@ -1,5 +1,6 @@
 #include "recovery/snapshot_downloader.hpp"
 
+#include "history/snapshot_quarantine.hpp"
 #include "ledger/state_hash.hpp"
 #include "recovery/message_limits.hpp"
 
@@ -201,6 +202,10 @@ Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotC
   }
   PROOFLEDGER_RETURN_IF_ERROR(write_accounts(download, chunk));
   if (download.missing_account_count != 0) return false;
+  // The download is not verified yet, so it must not overwrite an unreadable snapshot of the same height.
+  FileSystem& file_system = context_.holder.runtime.file_system;
+  const auto path = get_snapshot_path(context_.snapshot_directory, download.request.header.height);
+  if (file_system.exists(path)) quarantine_snapshot(file_system, path);
   download.writer->commit();
   return true;
 } catch (const IoError& error) {

@@ -1,5 +1,7 @@
 #include "recovery/snapshot_server.hpp"
 
+#include "history/snapshot_quarantine.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -76,30 +78,30 @@ void SnapshotServer::send_chunk(uint32_t peer_index, const TransferPtr& transfer
 Result<SharedBytes> SnapshotServer::read_chunk(Transfer& transfer, Height height, SnapshotChunk chunk) const try {
   FileSystem& file_system = context_.holder.runtime.file_system;
   const auto path = context_.find_snapshot_path(height);
-  const auto remove_if_corrupt = [&](const Error& error) {
-    if (error.code == "corrupt" && path != context_.genesis_accounts_path) file_system.remove_file(path);
+  const auto quarantine_if_corrupt = [&](const Error& error) {
+    if (error.code == "corrupt" && path != context_.genesis_accounts_path) quarantine_snapshot(file_system, path);
     return tl::unexpected(error);
   };
   if (!transfer.reader) {
     auto reader = SnapshotReader::open(file_system, path);
-    if (!reader) return remove_if_corrupt(reader.error());
+    if (!reader) return quarantine_if_corrupt(reader.error());
     transfer.reader = std::move(*reader);
     transfer.page_directory = std::make_shared<IdPageDirectory>(file_system, context_.snapshot_directory, 0);
     auto bucket_reader = SnapshotBucketReader::open(*transfer.reader, transfer.page_directory);
-    if (!bucket_reader) return remove_if_corrupt(bucket_reader.error());
+    if (!bucket_reader) return quarantine_if_corrupt(bucket_reader.error());
     transfer.bucket_reader = std::move(*bucket_reader);
   }
   chunk.info = transfer.reader->get_info();
   Writer id_buckets;
   while (id_buckets.get_bytes().size() < transfer_chunk_size && !transfer.bucket_reader->is_at_end()) {
     const auto bucket = transfer.bucket_reader->read_entries();
-    if (!bucket) return remove_if_corrupt(bucket.error());
+    if (!bucket) return quarantine_if_corrupt(bucket.error());
     id_buckets.write(*bucket);
   }
   chunk.id_buckets = std::move(id_buckets).take_bytes();
   while (chunk.get_size() < transfer_chunk_size && !transfer.reader->is_at_end()) {
     const auto accounts = transfer.reader->read_chunk();
-    if (!accounts) return remove_if_corrupt(accounts.error());
+    if (!accounts) return quarantine_if_corrupt(accounts.error());
     chunk.accounts.insert(chunk.accounts.end(), accounts->begin(), accounts->end());
   }
   return chunk.get_size() == 0 ? nullptr : encode_shared<RecoveryMessage>(std::move(chunk));

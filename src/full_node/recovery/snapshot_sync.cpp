@@ -1,5 +1,6 @@
 #include "recovery/snapshot_sync.hpp"
 
+#include "history/snapshot_quarantine.hpp"
 #include "ids/id_page_file.hpp"
 
 namespace proofledger {
@@ -72,7 +73,12 @@ void SnapshotSync::start_snapshot_check(Height height) {
         if (is_verifying && !status && status.error().code != "io_error") {
           FileSystem& file_system = context_.holder.runtime.file_system;
           const auto path = get_snapshot_path(context_.snapshot_directory, height);
-          if (file_system.exists(path)) file_system.remove_file(path);
+          if (!file_system.exists(path)) return status;
+          if (status.error().code == "corrupt") {
+            quarantine_snapshot(file_system, path);
+          } else {
+            file_system.remove_file(path);
+          }
         }
         return status;
       },
@@ -173,7 +179,7 @@ void SnapshotSync::replace_failed_state() {
                                       context_.pipeline.get_id_store()->get_page_directory()->get_failure_message());
   const auto on_done = [this] {
     ++replaced_state_count_;
-    // The newer snapshots are corrupt and removed, or unreadable.
+    // The newer snapshots are corrupt and quarantined, or unreadable.
     for (const Height height : local_heights_) {
       if (height > context_.pipeline.get_finalized_height()) mark_unreadable(height);
     }

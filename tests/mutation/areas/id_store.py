@@ -16,6 +16,7 @@ def select_snapshot_test(name):
 
 MALFORMED_NODES = select_test("PartialIdTrieTest.DecodingRejectsMalformedNodes")
 VIEW_MODEL = select_test("IdViewTest.MatchesModelAcrossRollbacks")
+QUARANTINE = select_snapshot_test("QuarantinedSnapshotKeepsItsPagesUntilItsHeightIsVerified")
 
 MUTATIONS = [
     Mutation("id-branch-prefix", DIRECTORY + "id_entry.cpp", "Preimage{left_hash, right_hash, prefix}",
@@ -44,6 +45,14 @@ MUTATIONS = [
              "used_files && std::ranges::count(*used_files, number) == 0",
              "!used_files || std::ranges::count(*used_files, number) == 0",
              select_snapshot_test("PagesStayWhileASnapshotCannotBeRead")),
+    Mutation("corrupt-snapshot-is-removed", "src/full_node/producer/state_loader.cpp",
+             "quarantine_snapshot(runtime.file_system, path)", "runtime.file_system.remove_file(path)",
+             [make_scenario("DamagedHoldersTest.SnapshotsAndPagesStayUntilTheyAreReplaced")]),
+    Mutation("pages-of-quarantined-snapshot", "src/full_node/history/snapshot.cpp",
+             "list_quarantined_snapshots(file_system, directory)",
+             "list_quarantined_snapshots(file_system, directory, 0)", QUARANTINE),
+    Mutation("quarantine-ends-below-its-height", "src/full_node/history/snapshot_quarantine.cpp",
+             "height <= height_max", "height - 1 <= height_max", QUARANTINE),
     Mutation("id-failed-state-is-replaced", "src/full_node/recovery/snapshot_sync.cpp",
              "if (has_failed_state) return", "if (false) return",
              [make_scenario("ScrubbedIdsTest.IdleHolderFindsCorruptPages")]),

@@ -1,7 +1,7 @@
-#include "history/snapshot.hpp"
-#include "ids/id_page_file.hpp"
+#include "history/snapshot_ids.hpp"
 #include "simulation/scenarios/history_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -52,6 +52,13 @@ class PagedIdsTest : public LoadedClusterTest {
     const Answer answer = look_up(cluster, target, first_payment.get_key());
     ASSERT_TRUE(std::holds_alternative<LookupAnswer>(answer));
     EXPECT_EQ(std::get<LookupAnswer>(answer).receipt.value().proof.records.at(0), first_payment.record);
+  }
+
+  /// Clients then submit nothing to the target, so only its execution needs the pages.
+  void disconnect_target_from_clients() {
+    for (SimulatedHost* host : cluster.get_simulator().get_hosts()) {
+      if (host->get_id().role == NodeRole::client) cluster.get_network().partition({&target.host}, {host});
+    }
   }
 
   void wait_for_repair(ClusterMember& holder) {
@@ -113,14 +120,29 @@ TEST_F(PagedIdsTest, CorruptPagesUnderLoadAreReplaced) {
 
 TEST_F(PagedIdsTest, BlockWithACorruptPageIsNotExecuted) {
   stop_load();
-  // Clients submit nothing to the target, so only its execution needs the pages.
-  for (SimulatedHost* host : cluster.get_simulator().get_hosts()) {
-    if (host->get_id().role == NodeRole::client) cluster.get_network().partition({&target.host}, {host});
-  }
+  disconnect_target_from_clients();
   corrupt_all_pages(target);
   const Submission& payment = cluster.get_workload().submit_payment(treasury, "second", {1, 1});
   wait_for_repair(target);
   cluster.wait_until("the payment is final", [&] { return payment.record.has_value(); });
+  expect_first_key_paid_once();
+}
+
+TEST_F(PagedIdsTest, PageThatFailsAfterItsPrefetchDoesNotStopTheNode) {
+  stop_load();
+  disconnect_target_from_clients();
+  const uint64_t read_count = target.get_number("id_page_reads_total");
+  cluster.get_workload().submit_payment(treasury, "second", {1, 1});
+  ASSERT_TRUE(
+      cluster.get_simulator().run_until([&] { return target.get_number("id_page_reads_total") > read_count; }, 5s));
+  corrupt_all_pages(target);
+  std::ignore = cluster.get_simulator().run_until([&] { return !target.host.is_running(); }, 5s);
+  expect_known_failure("a page that fails between its prefetch and its commitment stops the node",
+                       [&] { EXPECT_EQ(target.host.get_io_error(), std::nullopt); });
+  target.start_if_stopped();
+  cluster.get_network().heal();
+  cluster.start_load({.transactions_per_second = 200});
+  wait_for_repair(target);
   expect_first_key_paid_once();
 }
 
@@ -177,6 +199,42 @@ TEST_F(PagedIdsTest, IdsStayInMemoryWhileSnapshotsDoNotFit) {
   EXPECT_GE(target.get_number("finalized_height"), height);
   cluster.wait_until_ready();
   expect_first_key_paid_once();
+}
+
+TEST_F(PagedIdsTest, NewKeysAreRefusedWhileNoHolderCanFlushItsBuffers) {
+  for (uint32_t index = 0; index < 4; ++index) {
+    SimulatedFileSystem& disk = cluster.get_member(make_producer_id(index)).host.get_file_system();
+    disk.set_capacity(disk.get_used_size() + (uint64_t{15} << 20));
+  }
+  cluster.wait_until("two snapshots are skipped", [&] { return target.get_number("skipped_snapshots_total") >= 2; });
+  // 1.2 MB of entries, with an id_buffer_mib of 0.
+  const Submission* last_payment = nullptr;
+  for (uint32_t index = 0; index < 30'000; ++index) {
+    last_payment = &cluster.get_workload().submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
+    if (index % 100 == 0) cluster.run_for(50ms);
+  }
+  cluster.run_for(5s);
+  expect_known_failure("admission does not limit the id entries that wait in memory for a snapshot",
+                       [&] { EXPECT_FALSE(last_payment->record.has_value()); });
+}
+
+TEST_F(PagedIdsTest, KeysOnUncachedPagesAreRefusedAboveTheRateOfTheStore) {
+  stop_load();
+  Workload& workload = cluster.get_workload();
+  const auto count_refusals = [&] {
+    return workload.count_refusals(RefusalReason::overloaded) + workload.count_refusals(RefusalReason::quota_exceeded);
+  };
+  const uint64_t refusal_count = count_refusals();
+  const uint64_t read_count = target.get_number("id_page_reads_total");
+  // 100,000 keys a second, which is over three times the rate in journal/id-store.md.
+  for (uint32_t index = 0; index < 10'000; ++index) {
+    workload.submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
+    if (index % 100 == 0) cluster.run_for(1ms);
+  }
+  cluster.finish();
+  ASSERT_GE(target.get_number("id_page_reads_total"), read_count + 10'000);
+  expect_known_failure("admission does not limit the reads of uncached pages",
+                       [&] { EXPECT_GT(count_refusals(), refusal_count); });
 }
 
 TEST_F(PagedIdsTest, SourceOfCorruptPagesRepairsItselfAndIsNotBanned) {
@@ -247,6 +305,118 @@ TEST_F(ScrubbedIdsTest, IdleHolderFindsCorruptPages) {
   wait_for_repair(target);
   EXPECT_LE(cluster.get_finalized_height(), height + 3);
   expect_first_key_paid_once();
+}
+
+/// Replay is impossible, and each holder has one snapshot, in which the page of another bucket is corrupt.
+class DamagedHoldersTest : public ScrubbedIdsTest {
+ protected:
+  struct Damage {
+    ClusterMember* holder = nullptr;
+    std::filesystem::path snapshot_path;
+    std::filesystem::path page_path;
+    uint64_t bit_index = 0;
+    DiskImage image;
+  };
+
+  DamagedHoldersTest() {
+    cluster.finish();
+    const Height height = cluster.get_finalized_height();
+    for (uint32_t index = 0; index < 4; ++index) {
+      const ClusterMember& holder = cluster.get_member(make_producer_id(index));
+      cluster.wait_until("a snapshot has all ids", [&] { return holder.get_number("snapshot_height") >= height; });
+    }
+    cluster.run_for(2s);
+    for (uint32_t index = 0; index < 4; ++index) damages.push_back(damage_holder(index));
+    for (const Damage& damage : damages) {
+      cluster.wait_until("the page has failed",
+                         [&] { return damage.holder->get_number("id_store_failures_total") > 0; });
+    }
+  }
+
+  Damage damage_holder(uint32_t index) {
+    ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    SimulatedFileSystem& disk = holder.host.get_file_system();
+    prune_snapshots(disk, snapshot_directory, 1);
+    disk.sync_directory(snapshot_directory);
+    const auto path = get_snapshot_path(snapshot_directory, list_snapshots(disk, snapshot_directory).at(0));
+    SnapshotReader reader = SnapshotReader::open(disk, path).value();
+    const auto directory = std::make_shared<IdPageDirectory>(disk, snapshot_directory, 0);
+    SnapshotBucketReader buckets = SnapshotBucketReader::open(reader, directory).value();
+    IdPage page;
+    for (uint32_t count = 0; count <= index; ++count) page = buckets.read_bucket().value().second->get_page();
+    const auto page_path = get_id_page_file_path(snapshot_directory, page.file->get_number());
+    disk.flip_bit(page_path, 8 * page.offset);
+    disk.flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
+    return {&holder, path, page_path, 8 * page.offset, disk.copy_durable_image(snapshot_directory)};
+  }
+
+  static std::filesystem::path get_quarantine_path(std::filesystem::path path) {
+    return path.replace_extension(".quarantined");
+  }
+
+  std::vector<Damage> damages;
+};
+
+TEST_F(DamagedHoldersTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
+  for (const Damage& damage : damages) damage.holder->restart();
+  cluster.run_for(10s);
+  for (const Damage& damage : damages) {
+    const DiskImage image = damage.holder->host.get_file_system().copy_durable_image(snapshot_directory);
+    for (const auto& [path, content] : damage.image.files) {
+      const auto file = image.files.find(path == damage.snapshot_path ? get_quarantine_path(path) : path);
+      ASSERT_TRUE(file != image.files.end() && file->second == content) << path << " is missing or has changed";
+    }
+  }
+
+  const Damage& repaired = damages.front();
+  repaired.holder->host.crash();
+  SimulatedFileSystem& disk = repaired.holder->host.get_file_system();
+  disk.flip_bit(repaired.page_path, repaired.bit_index);
+  disk.rename_file(get_quarantine_path(repaired.snapshot_path), repaired.snapshot_path);
+  repaired.holder->restart();
+  cluster.start_load({.transactions_per_second = 200});
+  for (const Damage& damage : std::span(damages).subspan(1)) {
+    const SimulatedFileSystem& other_disk = damage.holder->host.get_file_system();
+    cluster.wait_until("the replaced files are removed", [&] {
+      return !other_disk.exists(get_quarantine_path(damage.snapshot_path)) && !other_disk.exists(damage.page_path);
+    });
+  }
+  cluster.wait_until_ready();
+  const Submission& repeated = cluster.get_workload().submit_payment(treasury, "first", {1, 2});
+  cluster.wait_until("the repeated key has a receipt", [&] { return repeated.record.has_value(); });
+  EXPECT_EQ(repeated.record, first_payment.record);
+  wait_for_progress();
+}
+
+TEST_F(DamagedHoldersTest, StateIsRebuiltFromTheIntactPagesOfSeveralHolders) {
+  const Submission& payment = cluster.get_workload().submit_payment(treasury, "second", {1, 1});
+  cluster.run_for(60s);
+  expect_known_failure("holders do not combine the intact pages of their damaged snapshots",
+                       [&] { EXPECT_TRUE(payment.record.has_value()); });
+}
+
+TEST_F(ScrubbedIdsTest, QuarantinedSnapshotIsRemovedAfterAReplay) {
+  stop_load();
+  SimulatedFileSystem& disk = target.host.get_file_system();
+  const auto count_quarantined_files = [&] {
+    return std::ranges::count_if(disk.list_directory(snapshot_directory),
+                                 [](const std::string& name) { return name.ends_with(".quarantined"); });
+  };
+  // Without their snapshots, the other holders can deliver only blocks.
+  for (uint32_t index = 0; index < 4; ++index) {
+    ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    if (&holder == &target) continue;
+    holder.skips_periodic_snapshots = true;
+    holder.host.crash();
+    prune_snapshots(holder.host.get_file_system(), snapshot_directory, 0);
+    holder.restart();
+  }
+  cluster.wait_until_ready();
+  corrupt_all_pages(target);
+  cluster.wait_until("a snapshot is quarantined", [&] { return count_quarantined_files() > 0; });
+  cluster.start_load({.transactions_per_second = 200});
+  cluster.wait_until("no snapshot is quarantined", [&] { return count_quarantined_files() == 0; });
+  EXPECT_EQ(target.get_number("snapshot_syncs_total"), 0);
 }
 
 }  // namespace
