@@ -13,5 +13,5 @@ foreach(test_file ${test_files})
 endforeach()
 
 # The genesis of a stored cluster fixes its ports. port_locks.py excludes other checkouts; this only saves the wait.
-set_tests_properties(cluster.test_account_salts cluster.test_stored_format
+set_tests_properties(cluster.test_account_salts cluster.test_import_stored cluster.test_stored_format
   PROPERTIES RESOURCE_LOCK stored_cluster_ports)

@@ -13,6 +13,7 @@ from unittest import mock
 
 from api_client import make_transfer, sign_transactions
 from harness import DEFAULT_BALANCE, ClusterTestCase, is_process_running, send_http_request, wait_until, write_csv
+from import_case import write_payout_arguments
 from payout_case import Row, start_payout
 from test_retention import SETTINGS
 
@@ -51,6 +52,10 @@ def read_stream(url, last_height):
     return [entry for entry in entries if entry[0]["height"] <= last_height]
 
 
+def make_payout_rows(sender):
+    return [Row(f"INV-{index}", 150 + index % 40, 1, f"INV-{index}") for index in range(PAYOUT_ROW_COUNTS[sender])]
+
+
 class UpgradeCheck(ClusterTestCase):
     def submit_to_all(self, transactions, query):
         """Sends a share to each producer at once, so that admission cannot see the gaps that the others add."""
@@ -65,7 +70,7 @@ class UpgradeCheck(ClusterTestCase):
         self.submit_to_all(self.gap_transactions[sender], "wait=final&timeout_ms=2000")
 
     def start_old_payout(self, sender):
-        rows = [(150 + index % 40, "0.01", f"INV-{index}") for index in range(PAYOUT_ROW_COUNTS[sender])]
+        rows = [(row.recipient, "0.01", row.reference) for row in make_payout_rows(sender)]
         file = write_csv(self.get_path(f"payout-{sender}.csv"), ["recipient", "amount", "reference"], rows)
         options = {"from": sender, **({"name": "Jan-2027"} if sender == 121 else {})}
         return self.cluster.start_command("payout", file, **options)
@@ -161,17 +166,22 @@ class UpgradeCheck(ClusterTestCase):
 
             wait_until("the skipped transfers are final", lambda: count_used_nonces() == GAP_TRANSFER_COUNT)
 
-    def check_payouts_and_balances(self):
+    def import_payouts(self):
         for sender in PAYOUT_ROW_COUNTS:
             self.assert_error(self.start_old_payout(sender).wait_for_json(2), "usage_invalid")
             self.assert_error(start_payout(self.cluster, sender, [Row("INV-0", 150, 1, "INV-0")], name="keyed")
                               .wait_for_json(1), "import_required")
+            self.cluster.run_command("wallet", "import", wallet=sender,
+                                     **write_payout_arguments(self.cluster, {1: make_payout_rows(sender)}))
+
+    def check_payouts_and_balances(self, unfinished_sender=None):
+        for sender in PAYOUT_ROW_COUNTS:
+            report = start_payout(self.cluster, sender, make_payout_rows(sender), "keyed", resume=True).wait_for_json()
+            self.assertEqual(report["is_already_paid"], sender != unfinished_sender)
+            self.assertGreater(report["previously_paid_row_count"], 0)
         balances = self.cluster.export_balances()
-        entries = self.cluster.run_command("wallet", "statement", wallet=123)["entries"]
-        paid_references = {entry["reference"] for entry in entries if "debit" in entry}
-        self.assertGreater(len(paid_references), 0)
         debits = {**PAYOUT_ROW_COUNTS, **dict.fromkeys(self.gap_transactions, GAP_TRANSFER_COUNT),
-                  123: len(paid_references), CONFLICT_RECIPIENT: 0}
+                  CONFLICT_RECIPIENT: 0}
         self.assertEqual({wallet: DEFAULT_BALANCE - balances[wallet] for wallet in debits}, debits)
 
     def check_upgrade(self, is_killed):
@@ -186,7 +196,8 @@ class UpgradeCheck(ClusterTestCase):
         cluster.start()
         self.check_receipts()
         self.check_nonces()
-        self.check_payouts_and_balances()
+        self.import_payouts()
+        self.check_payouts_and_balances(unfinished_sender=123)
 
         cluster.run_command("salt-accounts", **{"from": 0})
         for name in ("producer-1", "producer-5"):

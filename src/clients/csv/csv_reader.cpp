@@ -56,7 +56,8 @@ Result<char> find_delimiter(std::string_view first_block, const CsvFormat& forma
     if (has_header) header_delimiters += delimiter;
   }
   if (header_delimiters.empty()) return tl::unexpected(describe_missing_header(format, closest_record));
-  if (header_delimiters.size() == 1) return header_delimiters.front();
+  // A header with one column has no delimiter, and the comma is the first.
+  if (header_delimiters.size() == 1 || closest_record.size() == 1) return header_delimiters.front();
   return make_error("csv_invalid", "the file has a header for each of the delimiters {:?}", header_delimiters);
 }
 

@@ -185,8 +185,9 @@ class PayoutFileReader {
     pipeline_.finish_tasks();
     report_duplicates();
     const std::string& name = options_.profile.decimal_separator;
+    const auto declared_total = options_.has_control_values ? std::optional(options_.total_amount) : std::nullopt;
     const Result<char> separator =
-        name.empty() ? survey_.choose_separator(options_.total_amount) : Result<char>(name == "point" ? '.' : ',');
+        name.empty() ? survey_.choose_separator(declared_total) : Result<char>(name == "point" ? '.' : ',');
     if (separator && (*separator != '.' || !survey_.compute_total('.'))) convert_amounts(*separator);
     PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
     if (!separator)
@@ -254,7 +255,7 @@ class PayoutFileReader {
   Status check_control_values(char decimal_separator) const {
     const uint32_t row_count = file_.index.get_row_count();
     const std::optional<Amount> total = survey_.compute_total(decimal_separator);
-    if (row_count == options_.row_count && total == options_.total_amount) return {};
+    if (!options_.has_control_values || (row_count == options_.row_count && total == options_.total_amount)) return {};
     const uint8_t decimal_count = options_.currency.decimal_count;
     return make_error(
         "control_mismatch", "{} has {} rows with the total {}, but --count is {} and --total is {}{}",

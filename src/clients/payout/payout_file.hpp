@@ -16,6 +16,8 @@ struct PayoutFileOptions {
   Currency currency;
   uint32_t row_count = 0;
   Amount total_amount = 0;
+  /// False ignores row_count and total_amount, for a file that is only compared with payments.
+  bool has_control_values = true;
   // The ids depend on both.
   Hash chain_id;
   AccountId sender = 0;

@@ -180,7 +180,8 @@ Status Wallet::scan_transactions(const NonceSet& nonces, const std::function<voi
 }
 
 Status Wallet::scan_statement(Height first_height, Height last_height,
-                              const std::function<void(const OutcomeEntry&)>& visit) {
+                              const std::function<void(const OutcomeEntry&)>& visit,
+                              std::optional<uint32_t> producer_index) {
   StatementQuery query{.account_id = account_id_,
                        .from = RangeBound{.value = first_height},
                        .to = RangeBound{.value = last_height},
@@ -189,7 +190,7 @@ Status Wallet::scan_statement(Height first_height, Height last_height,
   do {
     Result<StatementAnswer> page;
     PROOFLEDGER_RETURN_IF_ERROR(retry_until_timeout("the statement", [&] {
-      page = client_.fetch_statement(query);
+      page = client_.fetch_statement(query, producer_index);
       return page || page.error().code != "not_found";
     }));
     PROOFLEDGER_RETURN_IF_ERROR(page);

@@ -55,7 +55,8 @@ class Wallet {
   /// Calls `visit` once for each transaction that consumed any of `nonces`, which must all be used, in order.
   Status scan_transactions(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit);
   /// Calls `visit` for each entry of the statement of a final, inclusive range. The entries are claims that add up.
-  Status scan_statement(Height first_height, Height last_height, const std::function<void(const OutcomeEntry&)>& visit);
+  Status scan_statement(Height first_height, Height last_height, const std::function<void(const OutcomeEntry&)>& visit,
+                        std::optional<uint32_t> producer_index = {});
 
   /// Completes and signs `transactions`, which have their nonces and operations, and returns their results in order.
   Result<std::vector<SubmissionResult>> send_batch(std::vector<Transaction> transactions);

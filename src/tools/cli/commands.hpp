@@ -27,6 +27,7 @@ void add_wallet_commands(CommandLine& command_line);
 void add_entry_count_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_statement_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_payment_key_commands(CommandLine& command_line, CLI::App& wallet_group);
+void add_import_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_salt_command(CommandLine& command_line);
 void add_receipt_commands(CommandLine& command_line);
 void add_token_commands(CommandLine& command_line);

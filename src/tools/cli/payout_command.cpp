@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/invalid_rows.hpp"
+#include "cli/payout_input_options.hpp"
 #include "cli/progress_bar.hpp"
 #include "files/output_file.hpp"
 #include "ledger/amount.hpp"
@@ -17,14 +18,8 @@ namespace {
 
 constexpr unsigned network_thread_count = 2;
 
-struct InputOptions {
+struct InputOptions : ProfileOptions {
   std::filesystem::path file;
-  std::filesystem::path profile_file;
-  PayoutProfile profile;
-
-  Result<PayoutProfile> load_profile() const {
-    return profile_file.empty() ? profile : load_payout_profile(profile_file, profile);
-  }
 };
 
 struct PayoutCommandOptions {
@@ -221,27 +216,7 @@ Result<CommandOutput> run_add_ids_command(const AddIdsOptions& options) {
 
 void add_input_options(CLI::App& command, InputOptions& options, const std::string& file_description) {
   command.add_option("file", options.file, file_description)->type_name("FILE");
-  command
-      .add_option("--column", options.profile.column_assignments,
-                  "The header name of the id, recipient, amount, reference or currency")
-      ->allow_extra_args(false)
-      ->type_name("ROLE=NAME");
-  command
-      .add_option("--encoding", options.profile.encoding, "Such as windows-1252, if the file is not UTF-8 or UTF-16")
-      ->type_name("NAME");
-  command.add_option("--profile", options.profile_file, "TOML with the options that describe a source's files")
-      ->type_name("FILE");
-}
-
-void add_format_options(CLI::App& command, PayoutProfile& profile) {
-  command.add_option("--ignore-column", profile.ignored_columns, "This column does not affect any payment")
-      ->allow_extra_args(false)
-      ->type_name("NAME");
-  command.add_option("--id", profile.id_template, "Builds each id from columns, as in 'salary-{Period}/{Employee}'")
-      ->type_name("TEMPLATE");
-  command.add_flag("--plain-ids", profile.allows_plain_ids, "Accept recipients without a checksum");
-  command.add_option("--decimal-separator", profile.decimal_separator, "Needed only if both match --total")
-      ->check(CLI::IsMember({"point", "comma"}));
+  add_column_options(command, options);
 }
 
 void add_run_options(CLI::App& command, PayoutOptions& options) {

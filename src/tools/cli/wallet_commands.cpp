@@ -264,6 +264,7 @@ void add_wallet_commands(CommandLine& command_line) {
   add_statement_command(command_line, group);
   add_entry_count_command(command_line, group);
   add_payment_key_commands(command_line, group);
+  add_import_command(command_line, group);
   add_cancellation_command(command_line, group);
   add_freezing_commands(command_line, group);
 }

@@ -1,0 +1,24 @@
+#pragma once
+
+// The options that describe payout files.
+
+#include "cli/command.hpp"
+#include "payout/payout_profile.hpp"
+
+namespace proofledger {
+
+struct ProfileOptions {
+  std::filesystem::path profile_file;
+  PayoutProfile profile;
+
+  Result<PayoutProfile> load_profile() const {
+    return profile_file.empty() ? profile : load_payout_profile(profile_file, profile);
+  }
+};
+
+/// Adds --column, --encoding and --profile.
+void add_column_options(CLI::App& command, ProfileOptions& options);
+/// Adds --ignore-column, --id, --plain-ids and --decimal-separator.
+void add_format_options(CLI::App& command, PayoutProfile& profile);
+
+}  // namespace proofledger

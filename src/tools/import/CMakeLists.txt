@@ -1,0 +1,1 @@
+add_module(import proofledger_payout)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "import/wallet_history.hpp"
+
+namespace proofledger {
+
+/// What an import records. Each id has at most one transaction, and each transaction at most one id.
+class KeyMatches {
+ public:
+  /// The original of each paid id, and nothing for a cancelled one.
+  using Originals = std::map<PaymentId, std::optional<OriginalTransaction>>;
+
+  /// Accepts a repetition. Fails with "import_ambiguous" if the id or the original has another match. `key` only
+  /// appears in errors, and is empty for an id that the ledger has.
+  Status add_match(const ImportedId& match, std::string_view key);
+
+  const Originals& get_originals() const { return originals_; }
+  /// Returns null if no id has `original`.
+  const PaymentId* find_id(const OriginalTransaction& original) const;
+
+ private:
+  struct Key {
+    PaymentId id;
+    std::string text;
+  };
+
+  Originals originals_;
+  /// By the sender and nonce of the original.
+  std::map<std::pair<AccountId, Nonce>, Key> keys_;
+};
+
+/// Returns the applied transactions that moved money or opened a wallet and have no id, by sender and nonce.
+std::vector<const HistoryEntry*> list_unmatched_payments(const WalletHistory& history, const KeyMatches& matches);
+
+/// Returns 16 hexadecimal digits that identify the list.
+std::string compute_payments_digest(const Hash& chain_id, AccountId account_id,
+                                    std::span<const HistoryEntry* const> payments);
+
+}  // namespace proofledger

@@ -1,0 +1,1 @@
+add_module_tests(import proofledger_import test_support)
