@@ -68,3 +68,44 @@ Not reviewed: the unit tests in `tests/payout`, the explorer's tests, fuzz targe
 | [A lying leader of 0.2.0 misdates blocks](upgrade-after-corrected-clock-jump.md) | **Holds only for the header of a block that validators have locked,** which may be final. The test's blocks had no custody. The exemption could require that validators with over a third of the stake report a lock on the block or a descendant; that rule needs a model. Independently, a block of rules version 1 that becomes final after the upgrade can be dated by the bounds of its checked neighbours. |
 
 None of these fixes was built.
+
+## Second review
+
+**By** another model reviewer who wrote none of the changes. It read the changes to existing tests from `9d6228ae` to `f47ff51a`, and those of `checker/`,
+`tests/payout` and `tests/csv` since `f3f82d1e`. It built and ran no test, so every verdict comes from reading. It found no change that hides a known
+loss or wrong answer. No existing seed number, timeout or rate changed, but new random choices change the traces of the keyed simulations, the ledger's property tests and the history checker.
+
+### Less strict
+
+None of the fixes was built.
+
+| Check | What can now pass | Fix |
+|---|---|---|
+| `recovery` accepts 404 for key look-ups | A holder that answers `unknown_account` to each key look-up of an existing wallet. No check reads that answer: `negative-answers` covers only account queries. | Compare it with the wallet's opening, as for accounts |
+| `recovery` accepts 404 for accounts, and `conservation` counts each as a placeholder | A genesis account that is reported as unknown. Only a balance that is missing from the sum, or from `payouts`, reveals it. | Reject a 404 below the genesis account count |
+| `payouts` | A row that was reported as paid but never was. After any restore, every file is paid again before the only comparison of balances. The short run ends with a restore; `sharded-history` has none, and keeps the old check. | Require `is_already_paid` for files that finished before the backups |
+| `tools` and `reported-gap`, for `bench` | Any failure of a run that a restore interrupts, even an earlier one. No run replaces it if its duration has passed. | Assert its report, and permit only `chain_mismatch` |
+| `permanent-answers` | A premature `expired` of a transaction with an expiry time. It is caught only if that transaction executes, or the chain ends before that time. | Compare with the timestamp at the answer's height |
+| The answers between a backup and its restore | Only 18 checks read them. `validity`, `single-payment`, `refusal-reasons` and `dates` are among those that do not. | None known without that branch's receipts |
+| `payout_file_test.cpp`, `csv_reader_test.cpp` (of the deleted payout cases, only the names were read) | Short rows, split amounts, totals and units in titles, if `--count` and `--total` come from the same misreading. Version 0.2.1 refused many of them from the file alone. With true control values, the former expected failures pass. | None; this is the design |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| The simulated client signs again after `wrong_generation` | The refusal is correct, and is accepted only for format 2 below a generation that the replayed chain has made final. The submission keeps its key and submit time, and must still get a receipt. `IdChecker` rejects a second use. This client does not test the product's: `bench` fails here, with an expected failure. |
+| The simulated operator accepts `blocks_conflict` | `check_final_header` still fails if a kept block replaces a final one, and other warnings still fail. A false `blocks_conflict` would pass here. The cluster tests that recover without accepting it would fail. |
+| The simulator's ledger checker and workload | Stricter: modes, cosigners' ids, the order of attempts and id proofs. In keyed runs, look-ups of ids replace a share of the other queries. |
+| `resolution`, `refusal-reasons` | A new refusal counts only if the checker's own rules confirm its cause. `validity` now rejects an outcome that those rules skip. |
+| `single-outcome`, `staleness`, `replay`, `statuses`, `statements`, `stream`, `evidence`, the checker's unit tests | Equal for nonces, and extended to ids. The rate of the old scenarios is unchanged. |
+| Titles of legs and balance files | Stricter: every title is refused, whatever its words. `Balances in EUR` fails with `csv_invalid` instead of `currency_mismatch`. The expected failure for legs became an assertion. |
+| `link_replaced` | The same trigger and event counts, with a more specific code |
+| `spreadsheet_amount_test.cpp` | `12.5000` and JPY `5.0` are exact, and now accepted. An ambiguous KWD amount is refused instead of flagged. |
+| The deleted tests of the payout log, names, revisions, caches, row table, cosigned legs and chain monitor (names only) | No subject. `payout_plan_test.cpp` names the cases of edited and removed rows. |
+| `test_concurrent_retries.py`, `test_retries.py`, `test_wallets.py` | Stricter. They assert that the first three outcomes of the first review are fixed, except for equal drafts of an earlier version, which have an expected failure. |
+| `test_idempotency_keys.py` | `--attempt` with `--nonce` is now valid, and tested in `test_retries.py`; with a key it is refused |
+| `rollback.test.ts`, `lost-receipts.test.ts`, `omissions.test.ts` | Stricter: a lower chain pays nothing, and a new case keeps the stop at a receipt. The expected failures keep their assertions. The mutation of two transient refusals became that of the second answer. |
+| `check_upgrade.py` | Stricter: it imports and finishes the interrupted payout, with exact balances |
+| `recovery_test.cpp`, `id_store_test.cpp`, the reference model and vectors | Larger exact placeholder counts, a moved set-up, and entry counts |
+
+Not reviewed: the strength of tests that are only new, and the checker's wire formats and HTTP client.
