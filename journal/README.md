@@ -730,3 +730,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [forked-histories](forked-histories.md): Checking histories with keys and lossy restores
 - [id-store](id-store.md): The id store: a trie with buffered pages
 - [snapshot-quarantine](snapshot-quarantine.md): A corrupt snapshot was deleted before it had a replacement
+- [idempotency-keys-review](idempotency-keys-review.md): Review of the tests and limits that changed with idempotency keys
+- [import-matching](import-matching.md): Matching old payments to keys
+- [rules-version-3](rules-version-3.md): Execution rules, version 3
