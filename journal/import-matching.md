@@ -19,7 +19,7 @@ These were compared on cases, not measured.
 One further rule covers what the log lacks, such as `--skip-paid` of 0.2.0, a lost entry, or a file that two payouts shared: an unpaid row may equal only payments
 that rows of the given files have. A first draft exempted every payment with a key, but 0.2.0 could count an SDK payment for a row, which would then have been paid again.
 The second exempted the rows of all given files, and a test with 0.2.0 paid four rows twice: its `--skip-paid` also counted other files' payments. So the exemption now needs a log entry
-that left as many rows open as the file has unpaid.
+that left as many rows open as the file has unpaid. Removing unpaid rows from the file hid that surplus, so the entry must also be of 0.2.1, which records its skips.
 
 The log's format: an entry is a transfer to the id 2^32 - 1 with a nonce from 2^63. Its amount is the first row's nonce minus 2^63 + 2^32, then 24 bits of row count. Its reference is
 8 bytes of identity, 6 of a digest of the batch, and 2 of the distance to the payout's first entry. A skip entry has only a count as its amount, and the first counted nonce, the digest of the

@@ -41,8 +41,11 @@ class MatchingTest : public testing::Test {
   }
 
   /// Logs a new payout of `row_count` rows, and pays `payments` with its first nonces.
-  void add_payout(uint32_t row_count, const std::vector<Transfer>& payments) {
-    add_payment(next_log_nonce++, Transfer{UINT32_MAX, next_row_offset << 24 | row_count}, Outcome::unknown_recipient);
+  void add_payout(uint32_t row_count, const std::vector<Transfer>& payments, Height expiry_height = Height{1} << 48) {
+    add_entry({{wallet_id, next_log_nonce++},
+               Transfer{UINT32_MAX, next_row_offset << 24 | row_count},
+               Outcome::unknown_recipient,
+               expiry_height});
     Nonce nonce = payout_log_nonces.last + 1 + next_row_offset;
     for (const Transfer& payment : payments) add_payment(nonce++, payment);
     next_row_offset += row_count;
@@ -115,7 +118,7 @@ TEST_F(MatchingTest, IgnoresTheEqualKeyOfAnotherSender) {
 
 TEST_F(MatchingTest, IgnoresAReservedNonceThatAnotherRequestUsed) {
   add_payment(0, make_transfer("INV-1", 2));
-  add_entry({.name = {wallet_id, 1}, .operation = make_transfer("INV-1"), .key_tag = 5});
+  add_entry({.name = {wallet_id, 1}, .operation = make_transfer("INV-1"), .expiry_height = 65'541});
   ASSERT_EQ(import_keys(fmt::format("key,nonce,operation,key_tag\namount,0,{0},\ntag,1,{0},6\nown,1,{0},5\n",
                                     format_operation(make_transfer("INV-1")))),
             "ok");
@@ -189,6 +192,14 @@ TEST_F(MatchingTest, RefusesARowThatItsPayoutOmittedAndAnotherFilePaid) {
   sources.pop_back();
   add_source({2}, "first-1,2,0.01,INV-1\nsecond-2,2,0.01,INV-2\n");
   EXPECT_EQ(import_payouts(), "ok");
+}
+
+TEST_F(MatchingTest, RefusesAnOpenRowOfVersion020ThatAnotherFilePaid) {
+  add_payout(1, {make_transfer("INV-1")});
+  add_payout(1, {}, /*expiry_height=*/12'001);
+  add_source({1}, "first-1,2,0.01,INV-1\n");
+  add_source({2}, "second-1,2,0.01,INV-1\n");
+  EXPECT_EQ(import_payouts(), "import_ambiguous");
 }
 
 TEST_F(MatchingTest, RefusesAnUnpaidRowThatEqualsThePaymentOfAKey) {

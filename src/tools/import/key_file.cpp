@@ -98,7 +98,7 @@ class KeyMatcher {
                         row.key, describe_original(name), history_.account_id);
     }
     if (row.operation && (encode_stored_operation(entry->operation) != *row.operation ||
-                          row.key_tag.value_or(entry->key_tag) != entry->key_tag)) {
+                          row.key_tag.value_or(entry->get_key_tag()) != entry->get_key_tag())) {
       return {};
     }
     if (row.reference && find_reference(entry->operation) != row.reference) {

@@ -10,6 +10,8 @@ namespace {
 /// The low bits of an entry's amount. The high bits are the offset of the first row's nonce, and 0 in a skip entry.
 constexpr unsigned count_bit_count = 24;
 constexpr Nonce row_nonce_origin = payout_log_nonces.last + 1;
+/// Only the entries of version 0.2.1 have such an expiry height.
+constexpr Height recording_expiry_height_min = Height{1} << 48;
 
 using BatchDigest = std::array<uint8_t, 6>;
 
@@ -68,6 +70,7 @@ std::vector<OldPayout> list_old_payouts(const WalletHistory& history) {
     const auto [index, is_first] =
         indexes_by_first_nonce.emplace(entry.name.nonce - fields.payout_distance, payouts.size());
     if (is_first) payouts.push_back({.first_entry = &entry, .row_count = count});
+    payouts[index->second].records_skips &= entry.expiry_height >= recording_expiry_height_min;
     // The others are of a run that ended before its batch.
     std::erase_if(skip_entries, [&](const SkipEntry& skip) { return skip.batch_digest != fields.batch_digest; });
     const Nonce first_row_nonce = row_nonce_origin + row_offset;

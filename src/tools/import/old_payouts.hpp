@@ -14,6 +14,8 @@ struct OldPayout {
   uint32_t row_count = 0;
   /// The rows that the last run set out to send, and did not pay.
   uint32_t open_row_count = 0;
+  /// False if a version before 0.2.1 made any run.
+  bool records_skips = true;
   /// The applied transfers with the nonces of its rows, by ascending nonce.
   std::vector<const HistoryEntry*> payments;
   /// The other transactions that --skip-paid counted for it. Versions before 0.2.1 did not record them.

@@ -75,9 +75,11 @@ class PayoutMatcher {
   Status check_unpaid_rows(const PayoutSource& source, bool allows_repeats) const {
     UnpaidRows rows = list_unpaid_rows(source);
     RowErrors errors(source.path);
-    // Surplus rows may be ones that --skip-paid omitted, which counted the payments of other files too.
+    // Before version 0.2.1, --skip-paid counted the payments of other files too, and left no record.
+    const std::set<uint32_t>& numbers = source.payout_numbers;
     const bool are_rows_logged =
-        !source.payout_numbers.empty() && rows.size() <= payouts_[*source.payout_numbers.rbegin() - 1].open_row_count;
+        !numbers.empty() && rows.size() <= payouts_[*numbers.rbegin() - 1].open_row_count &&
+        std::ranges::all_of(numbers, [&](uint32_t number) { return payouts_[number - 1].records_skips; });
     const auto report_equal_rows = [&](const HistoryEntry& payment, std::string_view remedy) {
       for (const RowContent& debit : list_debits(payment, history_.account_id)) {
         const auto [first, end] = rows.equal_range(debit);

@@ -20,7 +20,7 @@ struct PayoutSource {
 
 /// Gives each payment of a source's payouts one of its rows, and fails with "payout_mismatch" if none is left. Then
 /// fails with "import_ambiguous" if an unpaid row equals a payment, unless `allows_repeats` is set, or that payment has
-/// a row of a source and the file's last payout has left as many rows open.
+/// a row of a source and version 0.2.1 has logged as many rows of the file as open.
 Status match_payouts(std::span<const PayoutSource> sources, std::span<const OldPayout> payouts,
                      const WalletHistory& history, bool allows_repeats, KeyMatches& matches);
 

@@ -84,13 +84,12 @@ Status extend_history(Wallet& wallet, Height last_height, WalletHistory& history
   PROOFLEDGER_RETURN_IF_ERROR(claims);
   const auto add_entry = [&](const FinalTransaction& receipt) {
     const Transaction& transaction = receipt.transaction;
-    history.entries[{transaction.sender, transaction.nonce}] = {
-        .name = {transaction.sender, transaction.nonce},
-        .operation = transaction.operation,
-        .outcome = receipt.outcome,
-        .key_tag = static_cast<KeyTag>(transaction.expiry_height),
-        .height = receipt.height,
-        .time_ms = claims->times_ms[receipt.height]};
+    history.entries[{transaction.sender, transaction.nonce}] = {.name = {transaction.sender, transaction.nonce},
+                                                                .operation = transaction.operation,
+                                                                .outcome = receipt.outcome,
+                                                                .expiry_height = transaction.expiry_height,
+                                                                .height = receipt.height,
+                                                                .time_ms = claims->times_ms[receipt.height]};
   };
 
   const Result<NonceSet> used_nonces = wallet.prove_used_nonces({0, nonce_max});

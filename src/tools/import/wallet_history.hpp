@@ -15,11 +15,12 @@ struct HistoryEntry {
   OriginalTransaction name;
   Operation operation;
   Outcome outcome = Outcome::applied;
-  KeyTag key_tag = 0;
+  Height expiry_height = 0;
   Height height = 0;
   /// A producer's claim, which is only displayed. It is 0 below first_cosigned_height.
   uint64_t time_ms = 0;
 
+  KeyTag get_key_tag() const { return static_cast<KeyTag>(expiry_height); }
   bool is_applied() const { return outcome == Outcome::applied; }
 };
 
