@@ -109,6 +109,12 @@ TEST_F(MatchingTest, FindsAKeyByItsDerivedReference) {
   EXPECT_EQ(get_state(" spaced"), "7/3");
 }
 
+TEST_F(MatchingTest, ReadsAKeyThatEqualsTheHeader) {
+  add_payment(0, make_sdk_transfer("key"));
+  ASSERT_EQ(import_keys("key\nkey\n"), "ok");
+  EXPECT_EQ(get_state("key"), "7/0");
+}
+
 TEST_F(MatchingTest, IgnoresTheEqualKeyOfAnotherSender) {
   add_entry({{other_id, 0}, make_deal(derive_key_reference("order"))});
   ASSERT_EQ(import_keys("key\norder\n"), "ok");

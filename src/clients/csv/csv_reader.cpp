@@ -109,7 +109,9 @@ class TableReader {
                                                                                 : CsvRecordKind::title;
     }
     const bool lacks_key = format_.controlled_key_index && get_field(fields, *format_.controlled_key_index).empty();
-    return lacks_key || fields == header_ ? CsvRecordKind::skipped : CsvRecordKind::row;
+    // With one column, the header is also a possible value.
+    const bool is_repeated_header = fields.size() > 1 && fields == header_;
+    return lacks_key || is_repeated_header ? CsvRecordKind::skipped : CsvRecordKind::row;
   }
 
   bool is_ignored(std::string_view name) const {
