@@ -160,6 +160,19 @@ void describe("a lying producer", { concurrency: true }, () => {
     assert.equal((await wallet.getAccount()).balance, "999999.00");
   });
 
+  test("a client stops if every URL stays below its head in the same view, as after a rollback", async (context) => {
+    const oldRegistry = await cluster.fetchJson("/v1/registry");
+    let isRolledBack = false;
+    const startProducer = () =>
+      startMockProducer(context, ({ path, forward }) =>
+        isRolledBack && path.startsWith("/v1/registry") ? oldRegistry : forward(cluster.listUrls()[0]),
+      );
+    const client = cluster.createClient({ urls: [await startProducer(), await startProducer()], timeoutMs: 60_000 });
+    await (await cluster.createWallet(140, client)).pay({ idempotencyKey: "a", recipient: 1, minorUnits: 1n });
+    isRolledBack = true;
+    await assert.rejects(client.getAccount(140), { code: "chain_mismatch" });
+  });
+
   test("an inflated or repeated credit is not streamed", async (context) => {
     const [realUrl] = cluster.listUrls();
     await (await cluster.createWallet(130)).pay({ idempotencyKey: "a", recipient: 131, minorUnits: 5n });

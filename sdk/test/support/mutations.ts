@@ -47,7 +47,7 @@ const rows: Record<string, Row> = {
     "undefined",
     "cluster/rollback",
   ],
-  "head: chain that stays lower": [tracker, "lowerProducers.add(producer)", "void 0", "cluster/rollback"],
+  "head: chain that stays lower": [tracker, "lowerProducers.add(producer)", "void 0", "cluster/lying-producer"],
   "head: own receipt below the head": [
     tracker,
     "block.height <= signingTime.block.height",
