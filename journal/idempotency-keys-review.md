@@ -75,17 +75,24 @@ None of these fixes was built.
 `tests/payout` and `tests/csv` since `f3f82d1e`. It built and ran no test, so every verdict comes from reading. It found no change that hides a known
 loss or wrong answer. No existing seed number, timeout or rate changed, but new random choices change the traces of the keyed simulations, the ledger's property tests and the history checker.
 
+### Made strict again
+
+The review found these four less strict. Each fix has corrupted histories in `restore.test.ts` or `real-time.test.ts`. The fixes have had no independent review.
+
+| What could pass | Fix | Remaining limit |
+|---|---|---|
+| A payout row that was reported as paid but never was. After any restore, every file was paid again before the only comparison of balances. | A dry run precedes each repetition, and `payouts` requires its `is_already_paid`. The repetition's own result would not do, because an interrupted run precedes it and could pay the row. | A file whose successful run overlaps the interval from the backups to the restore is exempt. |
+| `unknown_account` for each key look-up of an existing wallet. `recovery` accepted the 404, and no check read it. | `negative-answers`, `staleness` and `permanent-answers` compare it with the wallet's opening, as for account queries. | One unknown wallet justifies the 404 of a whole batch. |
+| A 404 for a genesis account, which `conservation` counted as a placeholder | The same checks treat a genesis account as opened at height 0. | |
+| A premature `expired` of a transaction with an expiry time | A refusal has no height. So `permanent-answers` finds the first block, from the highest height released before the request, whose timestamp is above the expiry time. It must have been ordered before the answer. | A block that is ordered but not yet final justifies the refusal, as does an unobserved header once the expiry time has passed. Answers within 5 s of a clock fault are exempt. |
+
 ### Less strict
 
-None of the fixes was built.
+None of these fixes was built.
 
 | Check | What can now pass | Fix |
 |---|---|---|
-| `recovery` accepts 404 for key look-ups | A holder that answers `unknown_account` to each key look-up of an existing wallet. No check reads that answer: `negative-answers` covers only account queries. | Compare it with the wallet's opening, as for accounts |
-| `recovery` accepts 404 for accounts, and `conservation` counts each as a placeholder | A genesis account that is reported as unknown. Only a balance that is missing from the sum, or from `payouts`, reveals it. | Reject a 404 below the genesis account count |
-| `payouts` | A row that was reported as paid but never was. After any restore, every file is paid again before the only comparison of balances. The short run ends with a restore; `sharded-history` has none, and keeps the old check. | Require `is_already_paid` for files that finished before the backups |
 | `tools` and `reported-gap`, for `bench` | Any failure of a run that a restore interrupts, even an earlier one. No run replaces it if its duration has passed. | Assert its report, and permit only `chain_mismatch` |
-| `permanent-answers` | A premature `expired` of a transaction with an expiry time. It is caught only if that transaction executes, or the chain ends before that time. | Compare with the timestamp at the answer's height |
 | The answers between a backup and its restore | Only 18 checks read them. `validity`, `single-payment`, `refusal-reasons` and `dates` are among those that do not. | None known without that branch's receipts |
 | `payout_file_test.cpp`, `csv_reader_test.cpp` (of the deleted payout cases, only the names were read) | Short rows, split amounts, totals and units in titles, if `--count` and `--total` come from the same misreading. Version 0.2.1 refused many of them from the file alone. With true control values, the former expected failures pass. | None; this is the design |
 

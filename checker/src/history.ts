@@ -117,6 +117,15 @@ export interface ExpectedBalance {
   balance: number;
 }
 
+/** Whether a dry run after the last restore found `file` paid. The interval is that of the run that reported it as paid. */
+export interface PayoutRecheck {
+  kind: "payout_recheck";
+  file: string;
+  start_ms: number;
+  end_ms: number;
+  is_already_paid: boolean;
+}
+
 /** The blocks that appeared on, or disappeared from, each holder's disk since the previous scan. */
 export interface DiskScan {
   kind: "disk_scan";
@@ -146,6 +155,7 @@ export interface ReportedGap {
 
 export type HistoryEvent =
   | ExpectedBalance
+  | PayoutRecheck
   | Exchange
   | Signing
   | Fault
@@ -171,6 +181,7 @@ const FIELD_TYPES: Record<string, Record<string, string> | undefined> = {
     has_wrong_clock: "boolean?",
   },
   expected_balance: { account_id: "number", balance: "number" },
+  payout_recheck: { file: "string", start_ms: "number", end_ms: "number", is_already_paid: "boolean" },
   restart: { node: "string", time_ms: "number" },
   cluster_restore: { backup_start_ms: "number", time_ms: "number" },
   obligation: { key: "string", reference: "string" },

@@ -2,10 +2,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createKeyPair, signTransaction } from "../src/format/transaction.js";
+import type { Request } from "../src/history.js";
 import { parseBlockRecords } from "../src/recorder/disk-scanner.js";
 import { type Corruption, type CorruptionTable, getElement, type RealTimeCheck } from "./corruptions.js";
 import { testCorruptions, testPermittedChanges } from "./corruptions.js";
 import { corrupt, type FullHistory, signChange, signDelta, stakeDelta } from "./full-history.js";
+import { signFormat2 } from "./key-history.js";
 import { chain } from "./test-chain.js";
 import { createTransfer, createUnknownResponse, payment, sign } from "./test-history.js";
 
@@ -55,6 +57,26 @@ function refuseNewKey(timeMs: number, retryable: boolean): Corruption {
 function addSubmission(...parameters: Parameters<FullHistory["addSubmission"]>): Corruption {
   return corrupt((history) => {
     history.addSubmission(...parameters);
+  });
+}
+
+const KEY_REQUEST = { type: "payment", proof: false, account_id: 1, key: "key-1" } as const;
+
+function createKeyBatch(...accountIds: number[]): Request {
+  return { type: "payments", proof: false, rows: accountIds.map((account_id) => ({ account_id, key: "key-1" })) };
+}
+
+function addUnknownAccount(node: string, timeMs: number, request: Request, retryable = true): Corruption {
+  return corrupt((history) => history.addExchange(node, timeMs, request, 404, { code: "unknown_account", retryable }));
+}
+
+/** Block 4 has the timestamp 4,000 ms, and block 5 has 5,000 ms. */
+function refuseAsExpired(timeMs: number, expiryTimeMs: number, expiryHeight = 100, hasWrongClock = false): Corruption {
+  const fields = { nonce: "9", expiry_height: String(expiryHeight), expiry_time_ms: String(expiryTimeMs) };
+  const transaction = signFormat2(1, { kind: "cancel_nonces", last_nonce: "9" }, fields);
+  return corrupt((history) => {
+    if (hasWrongClock) history.addFault({ has_wrong_clock: true }, 4200, 4400);
+    history.addSubmission("producer-4", timeMs, transaction, 422, { code: "expired" });
   });
 }
 
@@ -112,6 +134,11 @@ const CORRUPTIONS: Pick<CorruptionTable, RealTimeCheck> & Partial<CorruptionTabl
         history.addSubmission("producer-4", 5400, payment, 422, { code: "unknown_sender", retryable: true });
       }),
     ],
+    [
+      "a 404 to a key look-up of a final wallet",
+      /unknown_account of height 0/,
+      addUnknownAccount("producer-4", 1200, KEY_REQUEST),
+    ],
     ["the refusal of a key whose rotation is final", /wrong_key of height 5, below 6/, refuseNewKey(6300, true)],
   ],
   "permanent-answers": [
@@ -126,8 +153,31 @@ const CORRUPTIONS: Pick<CorruptionTable, RealTimeCheck> & Partial<CorruptionTabl
       /permanent 404/,
       corrupt((history) => history.addExchange("producer-4", 500, ACCOUNT_REQUEST, 404, { retryable: false })),
     ],
+    [
+      "a permanent 404 to a key look-up of a wallet that is opened later",
+      /permanent 404/,
+      addUnknownAccount("producer-4", 500, KEY_REQUEST, false),
+    ],
+    ["an expiry before the expiry time", /above expiry_time_ms 4800/, refuseAsExpired(4500, 4800)],
+    ["an expiry by the wall clock, before a later block", /above expiry_time_ms 4200/, refuseAsExpired(4500, 4200)],
+    ["an expiry at the last block's timestamp", /above expiry_time_ms 4000/, refuseAsExpired(4500, 4000)],
   ],
   "negative-answers": [
+    [
+      "a 404 to a key look-up of an existing wallet",
+      /exists from height 1/,
+      addUnknownAccount("producer-0", 4500, KEY_REQUEST),
+    ],
+    [
+      "a 404 to a batch of existing wallets",
+      /exists from height 1/,
+      addUnknownAccount("producer-0", 4500, createKeyBatch(1, 2)),
+    ],
+    [
+      "a 404 for a genesis account",
+      /exists from height 0/,
+      addUnknownAccount("producer-4", 500, { type: "account", account_id: 0 }),
+    ],
     [
       "a timed-out submission whose height covers its receipt",
       /at height 2 gave .*unknown/,
@@ -183,6 +233,11 @@ const CORRUPTIONS: Pick<CorruptionTable, RealTimeCheck> & Partial<CorruptionTabl
 testCorruptions(CORRUPTIONS);
 
 testPermittedChanges([
+  ["a retryable 404 to a key look-up before the opening", addUnknownAccount("producer-4", 500, KEY_REQUEST)],
+  ["a 404 to a batch with one unknown wallet", addUnknownAccount("producer-0", 4500, createKeyBatch(1, 9))],
+  ["an expiry after a block with a later timestamp", refuseAsExpired(4500, 3999)],
+  ["an expiry by height before the expiry time", refuseAsExpired(4500, 4800, 4)],
+  ["an expiry by time during a clock fault", refuseAsExpired(4500, 4800, 100, true)],
   ["a look-up that is concurrent with the first receipt", addOldLookup(2109)],
   ["a ready status within the confirmation's lifetime", addOldStatus(5400)],
   ["a retryable refusal of a key before its rotation", refuseNewKey(5900, true)],

@@ -106,6 +106,13 @@ function addCursorAnswer(status: number, commonHeight?: number): Corruption {
   });
 }
 
+/** The backups begin at 4,050 ms, and the restore is at 4,500 ms. */
+function addPayoutRecheck(start_ms: number, end_ms: number, is_already_paid: boolean): Corruption {
+  return restore({}, ({ events }) =>
+    events.push({ kind: "payout_recheck", file: "payout-0", start_ms, end_ms, is_already_paid }),
+  );
+}
+
 const applyTransfer = (recipient: number): Execution[] => [
   { transaction: sign(2, 7, createTransfer(recipient, 1)), outcome: "applied" },
 ];
@@ -168,6 +175,18 @@ testCorruptions({
     ["a last common height that is lost", /last_common_height 4/, addCursorAnswer(400, 4)],
     ["a failure without a last common height", /last_common_height Infinity/, addCursorAnswer(400)],
   ],
+  payouts: [
+    [
+      "an unpaid row of a file that finished before the backups",
+      /payout-0 .* unpaid row/,
+      addPayoutRecheck(3000, 4049, false),
+    ],
+    [
+      "an unpaid row of a file that started after the restore",
+      /payout-0 .* unpaid row/,
+      addPayoutRecheck(4501, 6000, false),
+    ],
+  ],
   agreement: [
     ["the loss of a block that was final before the backups", /height 4 is/, restore({ backupStartMs: 4300 })],
   ],
@@ -203,6 +222,8 @@ testCorruptions({
 });
 
 testPermittedChanges([
+  ["a paid file that finished before the backups", addPayoutRecheck(3000, 4049, true)],
+  ["an unpaid row of a file that finished during the backups", addPayoutRecheck(3000, 4050, false)],
   [
     "the refusal of a lost wallet's payment",
     restore({}, (history) => {

@@ -4,8 +4,8 @@ import { isOccupied } from "../format/membership.js";
 import type { Exchange } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import { describeOutcome, type Observations } from "./observations.js";
-import { findWalletOpenings, listKeyPeriods, listSubmissions } from "./outcome-checks.js";
-import { createOrderingTimeBound, createReleaseFloor, HeightTimeline } from "./timeline.js";
+import { findWalletOpenings, listKeyPeriods, listSubmissions, listUnknownAccountAnswers } from "./outcome-checks.js";
+import { createOrderingTimeBound, createReleaseFloor, createTimestampBound, HeightTimeline } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
 /** A holder stops serving 2 s after its last confirmation. The rest allows for that confirmation's own delay. */
@@ -36,17 +36,12 @@ function listStateAnswers(observations: Observations): { exchange: Exchange; hei
     const isCurrentKeyRefused = response.code === "wrong_key" && period?.lastHeight === Infinity;
     return isCurrentKeyRefused ? [{ exchange, height: period.firstHeight - 1 }] : [];
   });
-  const unknownAccounts = observations.exchanges.flatMap((exchange) =>
-    exchange.request.type === "account" && exchange.status === 404
-      ? [{ exchange, height: getHeightBeforeOpening(exchange.request.account_id) }]
-      : [],
-  );
   // A receipt is true at any later time.
   const claims = observations.claims.filter(
     ({ isLatest, exchange }) =>
       isLatest && exchange.node.startsWith("producer-") && !(exchange.body as TransactionResponse).receipt,
   );
-  return [...claims, ...refusals, ...unknownAccounts];
+  return [...claims, ...refusals, ...listUnknownAccountAnswers(observations)];
 }
 
 /**
@@ -79,25 +74,35 @@ export function checkStaleness(observations: Observations, verdict: Verdict): vo
 export function checkPermanentAnswers(observations: Observations, verdict: Verdict): void {
   const outcomesByHash = new Map(observations.outcomes.map((outcome) => [outcome.record.transaction_hash, outcome]));
   const getOrderingTimeMin = createOrderingTimeBound(observations);
+  const getTimestampBound = createTimestampBound(observations);
+  const finalHeight = observations.getFinalHeight();
   for (const { exchange, signed, response } of listSubmissions(observations)) {
     const isRefused = exchange.status === 422 || exchange.status === 400;
     if (!isRefused || (response.retryable ?? response.resubmit)) continue;
     const describeRefusal = () => `${describeExchange(exchange)} was refused permanently as ${response.code ?? ""}`;
     const outcome = outcomesByHash.get(signed.hash);
     verdict.expect(!outcome, () => `${describeRefusal()}, but has ${outcome ? describeOutcome(outcome) : ""}`);
-    if (response.code !== "expired" || Number(signed.transaction.expiry_time_ms ?? 0) > 0) continue;
+    if (response.code !== "expired") continue;
     const expiryHeight = Number(signed.transaction.expiry_height);
-    verdict.expect(
-      getOrderingTimeMin(expiryHeight) <= exchange.end_ms + observations.clockSkewMs,
-      () => `${describeRefusal()}, but the final block ${expiryHeight} was ordered later`,
-    );
+    const expiryTimeMs = Number(signed.transaction.expiry_time_ms ?? 0);
+    const answerMs = exchange.end_ms + observations.clockSkewMs;
+    const mayBeExpiredByHeight = getOrderingTimeMin(expiryHeight) <= answerMs;
+    if (expiryTimeMs === 0) {
+      verdict.expect(
+        mayBeExpiredByHeight,
+        () => `${describeRefusal()}, but the final block ${expiryHeight} was ordered later`,
+      );
+    } else {
+      verdict.expect(
+        (mayBeExpiredByHeight && expiryHeight <= finalHeight) || getTimestampBound(exchange, expiryTimeMs) <= answerMs,
+        () => `${describeRefusal()}, but no final block had a timestamp above expiry_time_ms ${expiryTimeMs} yet`,
+      );
+    }
   }
-  const openings = findWalletOpenings(observations);
-  for (const exchange of observations.exchanges) {
-    const { request, status, body } = exchange;
-    if (request.type !== "account" || status !== 404 || (body as TransactionResponse).retryable) continue;
+  for (const { exchange, height } of listUnknownAccountAnswers(observations)) {
+    if ((exchange.body as TransactionResponse).retryable) continue;
     verdict.expect(
-      !openings.has(request.account_id),
+      height === Infinity,
       () => `${describeExchange(exchange)} gave a permanent 404 for an account that was opened`,
     );
   }

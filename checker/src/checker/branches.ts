@@ -12,6 +12,15 @@ export function listRestores(events: HistoryEvent[]): ClusterRestore[] {
   return events.filter((event) => event.kind === "cluster_restore");
 }
 
+/** Returns whether `restore` may have lost a block that was reported as final during `interval`. */
+export function mayBeLost(
+  interval: { start_ms: number; end_ms: number },
+  restore: ClusterRestore,
+  clockSkewMs: number,
+): boolean {
+  return interval.end_ms + clockSkewMs >= restore.backup_start_ms && interval.start_ms - clockSkewMs <= restore.time_ms;
+}
+
 /**
  * Returns the events of the chain that ran until `endMs`. It omits the answers between an earlier restore and the start of
  * its backups, which may be about lost blocks. Older answers remain, so every block that was final by then must survive.
@@ -21,8 +30,9 @@ export function selectBranch(events: HistoryEvent[], endMs: number, clockSkewMs:
   return events.filter((event) => {
     if (event.kind === "signing") return event.time_ms <= endMs + clockSkewMs;
     if (event.kind !== "exchange" && event.kind !== "reported_gap") return true;
-    const mayBeLost = ({ backup_start_ms, time_ms }: ClusterRestore) =>
-      event.end_ms + clockSkewMs >= backup_start_ms && event.start_ms - clockSkewMs <= time_ms;
-    return event.start_ms - clockSkewMs <= endMs && !earlierRestores.some(mayBeLost);
+    return (
+      event.start_ms - clockSkewMs <= endMs &&
+      !earlierRestores.some((restore) => mayBeLost(event, restore, clockSkewMs))
+    );
   });
 }

@@ -4,6 +4,7 @@ import { findIdRoot, listOmittedNonces, listUsedNonces } from "../format/chain.j
 import { subtractIntervals } from "../format/nonce-tree.js";
 import { listPostings, sumBalanceChanges } from "../format/transaction.js";
 import { groupBy } from "../support/collections.js";
+import { mayBeLost } from "./branches.js";
 import { LedgerModel, type ModelWallet } from "./ledger-model.js";
 import { describeOutcome, type Observations, type ObservedOutcome } from "./observations.js";
 import { findWalletOpenings, listUnresolvedTransactions } from "./outcome-checks.js";
@@ -147,4 +148,12 @@ export function checkPayouts(observations: Observations, verdict: Verdict): void
     const actual = proof?.account.balance ?? "no proven balance";
     verdict.expect(actual === String(balance), () => `account ${account_id} has ${actual}, expected ${balance}`);
   }
+  // The repetition after a restore pays every unpaid row, so the balances do not show one that was reported as paid.
+  const restores = observations.selectEvents("cluster_restore");
+  const rechecks = observations
+    .selectEvents("payout_recheck")
+    .filter((recheck) => !restores.some((restore) => mayBeLost(recheck, restore, observations.clockSkewMs)));
+  for (const { file, end_ms, is_already_paid } of rechecks)
+    verdict.expect(is_already_paid, () => `${file} was reported as paid at ${end_ms}, but has an unpaid row`);
+  if (restores.length > 0) verdict.note = `${rechecks.length} files must survive the restores`;
 }

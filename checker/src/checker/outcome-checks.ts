@@ -20,6 +20,23 @@ export function findWalletOpenings(observations: Observations): Map<number, Obse
   return new Map(openings.map((opening) => [opening.record.opened_account, opening]));
 }
 
+/**
+ * Returns each 404 to an account query or a key look-up, with the highest height at which it is true: -1 for a genesis
+ * account, and Infinity without a known opening. One unknown account fails a whole batch.
+ */
+export function listUnknownAccountAnswers(observations: Observations): { exchange: Exchange; height: number }[] {
+  const openings = findWalletOpenings(observations);
+  const getOpeningHeight = ({ account_id }: { account_id: number }) =>
+    account_id < observations.chain.genesis.account_count ? 0 : (openings.get(account_id)?.height ?? Infinity);
+  return observations.exchanges.flatMap((exchange) => {
+    const { request, status } = exchange;
+    if (status !== 404 || (request.type !== "account" && request.type !== "payment" && request.type !== "payments"))
+      return [];
+    const queries = request.type === "payments" ? request.rows : [request];
+    return [{ exchange, height: Math.max(...queries.map(getOpeningHeight)) - 1 }];
+  });
+}
+
 /** The blocks in which a key was an account's key, for at least one transaction. */
 interface KeyPeriod {
   key: Hex;
@@ -127,9 +144,14 @@ export function checkNegativeAnswers(observations: Observations, verdict: Verdic
     if (request.type === "lookup" && status === 200 && !response.receipt) {
       expectAbove(exchange, observations.findOutcome(request), response.finalized_height ?? 0);
     }
-    if (request.type === "account" && status === 404) {
-      expectAbove(exchange, openings.get(request.account_id), getHeightFloor(exchange));
-    }
+  }
+  for (const { exchange, height } of listUnknownAccountAnswers(observations)) {
+    const floor = getHeightFloor(exchange);
+    verdict.expect(
+      height >= floor,
+      () =>
+        `${describeExchange(exchange)} at height ${floor} gave 404 for an account that exists from height ${height + 1}`,
+    );
   }
   for (const { exchange, signed, outcome, response } of listSubmissions(observations)) {
     const isRefused = exchange.status === 422 || response.code === "nonce_ranges_full" || response.status === "expired";

@@ -51,6 +51,27 @@ export function createOrderingTimeBound(observations: Observations): (height: nu
   };
 }
 
+/**
+ * Returns a function that gives a time before which the read `exchange` could not see a final block with a timestamp above
+ * `timestampMs`. The bound is 0 near a clock fault, where timestamps may lead or decrease.
+ */
+export function createTimestampBound(observations: Observations): (exchange: Exchange, timestampMs: number) => number {
+  const clockFaults = observations.selectEvents("fault").filter((fault) => fault.has_wrong_clock);
+  const getOrderingTimeMin = createOrderingTimeBound(observations);
+  const getReleaseFloor = createReleaseFloor(observations);
+  return (exchange, timestampMs) => {
+    const isNearClockFault = clockFaults.some(
+      ({ start_ms, end_ms }) =>
+        start_ms - TIMESTAMP_LEAD_MAX_MS <= exchange.end_ms && timestampMs <= end_ms + TIMESTAMP_LEAD_MAX_MS,
+    );
+    if (isNearClockFault) return 0;
+    let height = getReleaseFloor(exchange);
+    // An unobserved header may have any timestamp up to the time of its ordering.
+    while (Number(observations.headersByHeight.get(height)?.timestamp_ms ?? Infinity) <= timestampMs) height++;
+    return Math.max(timestampMs, getOrderingTimeMin(height));
+  };
+}
+
 /** A holder stores a final header before it has executed the block, so its state may lag behind its headers. */
 function getCursor({ node, request }: Exchange): string {
   return request.type === "header" || node.startsWith("validator-") ? `${node} headers` : `${node} state`;
