@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import type { UnsignedTransaction } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import {
   createFixtureRequests,
   fixtureAccount,
@@ -43,7 +45,7 @@ void describe("the import of a store that an earlier SDK wrote", { concurrency: 
     await replayTransactions(account, fixture.finalTransactions);
     const runImport = (...options: string[]) =>
       cluster.runCommand("wallet", "import", "--wallet", String(account), "--keys", `${path}.csv`, ...options);
-    return { account, fixture, runImport };
+    return { account, fixture, runImport, keysPath: `${path}.csv` };
   }
 
   /** The keys of the fixture pay 8 minor units in all. Returns the nonce of each that an old transaction has paid. */
@@ -57,6 +59,22 @@ void describe("the import of a store that an earlier SDK wrote", { concurrency: 
     await assertPaidTotal(wallet, 8n + otherMinorUnits);
     return rows.flatMap((row) => (row.status === "final" ? (row.transaction.nonce ?? []) : []));
   }
+
+  test("a key that only a lost store had is not paid again", async () => {
+    const { account, runImport, keysPath } = await prepareWallet("0.2.1");
+    const lines = (await readFile(keysPath, "utf8")).split("\n");
+    await writeFile(keysPath, lines.filter((line) => !line.startsWith("paid")).join("\n"));
+    const { stdout } = await runImport().then(
+      () => assert.fail("the payments of the missing keys were not listed"),
+      (error: unknown) => error as { stdout: string },
+    );
+    await runImport("--accept-unmatched", /"unmatched_digest":"(\w+)"/.exec(stdout)?.[1] ?? assert.fail(stdout));
+    const rows = await (await cluster.createWallet(account)).payBatch(createFixtureRequests("paid"));
+    const nonces = rows.map((row) => (row.status === "final" ? row.transaction.nonce : assert.fail(row.status)));
+    expectKnownFailure("the import knows only the keys that it is given", () => {
+      assert.deepEqual(nonces, ["0", "1"]);
+    });
+  });
 
   for (const version of fixtureVersions) {
     test(`${version}: each key is paid once, with delayed transactions that arrive before the import`, async () => {
