@@ -88,16 +88,20 @@ TEST_F(PayerTest, OmittedReferenceMatchesOnlyThatOfTheKey) {
 }
 
 TEST_F(PayerTest, ConcurrentBatchesPayEachKeyOnce) {
+  // The fixture's query_timeout is too short for 1,024 keys under a sanitizer.
+  const std::unique_ptr<Client> default_client = producer.create_client({.submission_timeout = 20s});
+  const Payer batch_payer(*default_client, 0, {get_seed(0)});
   std::vector<KeyedPayment> payments;
   payments.reserve(3000);
   for (size_t index = 0; index < 3000; ++index) payments.push_back(make_transfer(fmt::format("row-{}", index / 2), 1));
   std::array<std::future<std::vector<PaymentResult>>, 3> futures;
-  for (auto& future : futures) future = std::async(std::launch::async, [&] { return payer.send_payments(payments); });
+  for (auto& future : futures)
+    future = std::async(std::launch::async, [&] { return batch_payer.send_payments(payments); });
   for (auto& future : futures) EXPECT_EQ(std::ranges::count(future.get(), applied, &PaymentResult::status), 3000);
   EXPECT_EQ(get_paid_amount(), 1500);
   std::vector<PaymentId> ids{make_transfer("row-1500", 1).id};
   std::ranges::transform(payments, std::back_inserter(ids), &KeyedPayment::id);
-  const std::vector<PaymentResult> results = payer.look_up_payments(ids).value();
+  const std::vector<PaymentResult> results = batch_payer.look_up_payments(ids).value();
   EXPECT_EQ(results.front().status, unused);
   EXPECT_EQ(std::ranges::count(results, applied, &PaymentResult::status), 3000);
 }
