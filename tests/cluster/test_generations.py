@@ -118,5 +118,4 @@ class GenerationTest(RestoreTestCase):
         finally:
             load.process.send_signal(signal.SIGCONT)
         report = load.wait_for_result()
-        with expect_known_failure("bench signs every transfer with the generation of its start"):
-            self.assertEqual(report["unresolved"], 0, report["refusals"])
+        self.assertEqual(report["unresolved"], 0, report["refusals"])

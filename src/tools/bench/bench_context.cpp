@@ -25,7 +25,7 @@ TransferSigner::TransferSigner(const BenchContext& context, Height expiry_height
       wallet_seed_(context.wallet_seed),
       provider_key_(SigningKey(derive_development_key(wallet_seed_, provider_wallet)).get_public_key()),
       expiry_height_(expiry_height),
-      generation_(generation),
+      generation_(std::make_shared<std::atomic<uint64_t>>(generation)),
       run_id_(get_native_random_source().draw_uint64()) {}
 
 Transaction TransferSigner::make_transfer(const PlannedTransfer& transfer, uint64_t index) const {
@@ -35,7 +35,7 @@ Transaction TransferSigner::make_transfer(const PlannedTransfer& transfer, uint6
           .expiry_height = expiry_height_,
           .operation = Transfer{transfer.recipient, transfer.amount, reference, transfer.currency},
           .format = TransactionFormat::version_2,
-          .generation = generation_};
+          .generation = *generation_};
 }
 
 void TransferSigner::convert_to_exchange(Transaction& transfer) const {
@@ -72,6 +72,19 @@ void TransferSigner::sign_transfers(std::span<Transaction> transactions) const {
   sign_transactions(transactions, chain_id_, std::move(seeds));
   // A cosignature covers the sender's public key, which is set now.
   cosign_exchanges(transactions);
+}
+
+Status TransferSigner::renew_signatures(Client& client, std::span<Submission> submissions) const {
+  PROOFLEDGER_RETURN_IF_ERROR(client.prove_registry());
+  const Result<SigningContext> signing = client.get_signing_context();
+  PROOFLEDGER_RETURN_IF_ERROR(signing);
+  *generation_ = signing->generation;
+  std::vector<Transaction> transactions(submissions.size());
+  std::ranges::transform(submissions, transactions.begin(), &Submission::transaction);
+  for (Transaction& transaction : transactions) transaction.generation = signing->generation;
+  sign_transfers(transactions);
+  for (size_t index = 0; index < submissions.size(); ++index) submissions[index].transaction = transactions[index];
+  return {};
 }
 
 }  // namespace proofledger

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 
 #include "bench/http_submitter.hpp"
@@ -67,6 +68,9 @@ class TransferSigner {
   void convert_to_exchange(Transaction& transfer) const;
   /// Adds the provider's cosignatures too.
   void sign_transfers(std::span<Transaction> transactions) const;
+  /// Reads the chain's generation, which all copies of this signer then use, and signs `submissions` again in it.
+  /// Their nonces and ids stay, so each executes at most once.
+  Status renew_signatures(Client& client, std::span<Submission> submissions) const;
 
  private:
   TransferSigner(const BenchContext& context, Height expiry_height, uint64_t generation);
@@ -76,7 +80,7 @@ class TransferSigner {
   KeySeed wallet_seed_;
   PublicKey provider_key_;
   Height expiry_height_;
-  uint64_t generation_;
+  std::shared_ptr<std::atomic<uint64_t>> generation_;
   uint64_t run_id_;
 };
 

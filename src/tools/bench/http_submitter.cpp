@@ -24,8 +24,9 @@ std::optional<SubmissionResult> read_row(const boost::json::object& row, const S
     if (row.at("status") != "refused") return std::nullopt;
     for (size_t index = 0; index <= static_cast<size_t>(get_last_enumerator(RefusalReason{})); ++index) {
       const auto reason = static_cast<RefusalReason>(index);
-      if (row.at("code") == get_refusal_name(reason) && requires_account_change(reason)) return result;
+      if (row.at("code") == get_refusal_name(reason)) result.refusal = reason;
     }
+    if (result.refusal && requires_account_change(*result.refusal)) return result;
     return row.at("resubmit").as_bool() ? std::nullopt : std::optional(result);
   }
   if (row.contains("transaction")) result.transaction = read_transaction_json(row.at("transaction")).value();

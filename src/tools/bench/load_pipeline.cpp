@@ -33,7 +33,7 @@ Value take_front(std::deque<std::future<Value>>& futures) {
 LoadPipeline::LoadPipeline(const BenchContext& context, ShardTraffic traffic, TransferSigner signer,
                            const LoadOptions& options)
     : context_(context),
-      signer_(signer),
+      signer_(std::move(signer)),
       keys_(context.get_first_client().get_chain().chain_id, options, traffic.get_hot_wallet()),
       reorders_nonces_(options.nonce_window_size > 1),
       exchange_interval_(options.exchange_interval),

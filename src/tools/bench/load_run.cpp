@@ -6,6 +6,7 @@
 
 #include "bench/http_submitter.hpp"
 #include "bench/load_pipeline.hpp"
+#include "client/signing.hpp"
 
 namespace proofledger {
 namespace {
@@ -22,11 +23,19 @@ struct SharedState {
   RunRecorder recorder;
   uint64_t result_count = 0;
   Duration last_result_time{};
+  /// Refused for their generation. They count as sent, and have no result yet.
+  std::vector<Submission> outdated_submissions;
 
   void record_results(std::span<const SubmissionResult> results) {
     const Duration now = clock.get_time();
     const std::lock_guard lock(mutex);
     for (const SubmissionResult& result : results) {
+      if (needs_new_signature(result, /*renews_expiry=*/false)) {
+        outdated_submissions.push_back({result.transaction, result.tag});
+        continue;
+      }
+      ++result_count;
+      last_result_time = now;
       const TransferTag tag = TransferTag::decode_tag(result.tag);
       if (result.refusal) recorder.record_refused(tag.is_sender_heavy);
       if (result.status == SubmissionStatus::finalized) {
@@ -35,8 +44,6 @@ struct SharedState {
         recorder.record_event(get_submission_status_name(result.status));
       }
     }
-    result_count += results.size();
-    last_result_time = now;
   }
 };
 
@@ -44,8 +51,12 @@ class LoadRun {
  public:
   /// `traffic` is at the start of the schedule.
   LoadRun(const BenchContext& context, const LoadOptions& options, ShardTraffic traffic, LoadPipeline& pipeline,
-          RunClock clock)
-      : context_(context), options_(options), traffic_(std::move(traffic)), pipeline_(pipeline) {
+          TransferSigner signer, RunClock clock)
+      : context_(context),
+        options_(options),
+        traffic_(std::move(traffic)),
+        pipeline_(pipeline),
+        signer_(std::move(signer)) {
     state_->clock = clock;
     if (!context.http_targets.urls.empty())
       http_.emplace(context.get_first_client().get_chain(), context.http_targets, on_results_);
@@ -62,6 +73,7 @@ class LoadRun {
         state_->recorder.record_event(status.error().code.get_name());
         has_failed_ = true;
       }
+      resubmit_outdated_transfers();
       if (state_->clock.poll_progress_timer() && context_.on_progress) context_.on_progress(take_progress());
       if (sent_count_ - previous_sent_count < submit_transaction_count_max) std::this_thread::sleep_for(send_interval);
     }
@@ -129,15 +141,30 @@ class LoadRun {
     return {};
   }
 
+  bool submit_batch(size_t client_index, std::span<const Submission> batch) {
+    if (!http_) return context_.clients[client_index]->submit(batch, on_results_).has_value();
+    http_->submit(batch);
+    return true;
+  }
+
+  // A failure leaves the transfers for the next call, until stall_timeout ends the run.
+  void resubmit_outdated_transfers() {
+    std::unique_lock lock(state_->mutex);
+    std::vector<Submission>& outdated = state_->outdated_submissions;
+    const auto count = static_cast<ptrdiff_t>(std::min<size_t>(outdated.size(), submit_transaction_count_max));
+    if (count == 0) return;
+    std::vector<Submission> batch(outdated.begin(), outdated.begin() + count);
+    lock.unlock();
+    const size_t client_index = resubmission_count_++ % batches_.size();
+    if (!signer_.renew_signatures(context_.get_first_client(), batch) || !submit_batch(client_index, batch)) return;
+    lock.lock();
+    outdated.erase(outdated.begin(), outdated.begin() + count);
+  }
+
   void submit_batches() {
     for (size_t index = 0; index < batches_.size(); ++index) {
       std::vector<Submission>& batch = batches_[index];
-      if (batch.empty()) continue;
-      if (http_) {
-        http_->submit(batch);
-      } else if (!context_.clients[index]->submit(batch, on_results_)) {
-        continue;
-      }
+      if (batch.empty() || !submit_batch(index, batch)) continue;
       const std::lock_guard lock(state_->mutex);
       state_->recorder.record_sent(TransferTag::decode_tag(batch.front().tag).scheduled_time, state_->clock.get_time(),
                                    batch.size());
@@ -150,6 +177,7 @@ class LoadRun {
   const LoadOptions& options_;
   ShardTraffic traffic_;
   LoadPipeline& pipeline_;
+  const TransferSigner signer_;
   const std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
   const ResultHandler on_results_ = [state = state_](auto results) { state->record_results(results); };
   std::optional<HttpSubmitter> http_;
@@ -159,6 +187,7 @@ class LoadRun {
   std::vector<std::vector<Submission>> batches_{context_.clients.size()};
   uint64_t batched_count_ = 0;
   uint64_t sent_count_ = 0;
+  size_t resubmission_count_ = 0;
   bool has_failed_ = false;
   /// When every sent transfer last had a result.
   Duration last_idle_time_{};
@@ -184,7 +213,7 @@ Result<BenchReport> run_load(const BenchContext& context, const LoadOptions& opt
     return make_error("start_time_passed", "the load was ready {} ms after its start time; choose a later --start-at",
                       -delay / 1ms);
   }
-  return LoadRun(context, options, shard_traffic, pipeline, RunClock(delay)).run();
+  return LoadRun(context, options, shard_traffic, pipeline, *signer, RunClock(delay)).run();
 }
 
 }  // namespace proofledger
