@@ -1,4 +1,4 @@
-"""Lists the blocks in a holder's files without asking the holder. docs/storage.md has the format."""
+"""Lists the blocks in a holder's files without asking the holder. docs/internals/storage.md has the format."""
 
 import os
 import struct

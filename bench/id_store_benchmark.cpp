@@ -1,4 +1,5 @@
-// Drives the id store as a producer does, on the real disk and with one thread for each stage. See docs/storage.md.
+// Drives the id store as a producer does, on the real disk and with one thread for each stage. See
+// docs/internals/storage.md.
 
 #include <fmt/core.h>
 #include <sys/resource.h>

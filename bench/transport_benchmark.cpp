@@ -1,4 +1,5 @@
-// Measures one TLS link between two hosts of this process, on loopback. journal/earlier-measurements.md has results.
+// Measures one TLS link between two hosts of this process, on loopback. journal/measurements/earlier-measurements.md
+// has results.
 
 #include <fmt/core.h>
 

@@ -5,8 +5,8 @@ info:
   description: |
     Every node serves the `node` endpoints at its `http_address`; producers and archives add the `client` endpoints.
     Except for `getHandovers` and `getDiagnosis`, the `client` endpoints need a token and, from another machine, TLS
-    (docs/access-control.md). Transactions are signed, and only a verified receipt or proof
-    is evidence: every other field is one node's claim. For bulk load, use docs/client-protocol.md.
+    (docs/operate/access-control.md). Transactions are signed, and only a verified receipt or proof
+    is evidence: every other field is one node's claim. For bulk load, use docs/reference/client-protocol.md.
 
     Amounts and nonces are decimal strings, as is every 64-bit integer inside a transaction, receipt or proof. Errors
     are problem details whose `retryable` says whether the same request may succeed later. No error shows non-payment,
@@ -318,7 +318,7 @@ paths:
         A block's ledger time is the highest `timestamp_ms` up to that block, so it never decreases. Adjacent ranges of
         time therefore share no block and omit none, and a closed range has the same blocks at every producer.
         Blocks whose timestamps later ones contradict by over a minute are dated between their neighbors. So that a
-        closed range never changes, `closed` stays false for up to an hour after an outage (docs/http-api.md).
+        closed range never changes, `closed` stays false for up to an hour after an outage (docs/use/http-api.md).
       parameters:
         - {$ref: "#/components/parameters/AccountId"}
         - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"},
@@ -707,7 +707,7 @@ components:
       description: An account id, or an address such as `pl-0000000042-1135`.
       anyOf: [{$ref: "#/components/schemas/Uint32"}, {type: string, pattern: "^(pl-[0-9]{10}-[0-9]{4}|[0-9]+)$"}]
     IdempotencyKey: {type: string, minLength: 1, maxLength: 255}
-    PaymentId: {type: string, pattern: "^[0-9a-fA-F]{56}$", description: docs/formats.md derives it from a key.}
+    PaymentId: {type: string, pattern: "^[0-9a-fA-F]{56}$", description: docs/reference/formats.md derives it from a key.}
     Attempt: {type: integer, minimum: 0, maximum: 65535}
     AttemptState: {enum: [applied, failed, cancelled]}
     PaymentAttempt:
@@ -752,7 +752,7 @@ components:
              import_required, format_not_accepted]
     Transaction:
       description: |
-        docs/ledger.md defines the signed bytes. Format 1 has `nonce`, and no `format`, `generation`, `payment` or
+        docs/internals/ledger.md defines the signed bytes. Format 1 has `nonce`, and no `format`, `generation`, `payment` or
         `expiry_time_ms`. Format 2 has `generation`, exactly one of `nonce` and `payment`, and a `currency` with each amount.
       type: object
       required: [sender, expiry_height, operation, public_key, signature]
@@ -876,7 +876,7 @@ components:
         is_frozen: {type: boolean}
         reference: {$ref: "#/components/schemas/Reference"}
     ChangeRegistry:
-      description: docs/ledger.md has the rules.
+      description: docs/internals/ledger.md has the rules.
       type: object
       required: [kind, delta, signatures]
       additionalProperties: false
@@ -998,7 +998,7 @@ components:
         kind: {const: cancel_nonces}
         last_nonce: {$ref: "#/components/schemas/Uint64"}
     ChangeMembership:
-      description: docs/membership.md has the rules.
+      description: docs/operate/membership.md has the rules.
       type: object
       required: [kind, change]
       additionalProperties: false
@@ -1292,7 +1292,7 @@ components:
         entries: {type: array, items: {$ref: "#/components/schemas/StatementEntry"}}
         next_cursor: {type: string}
     Receipt:
-      description: docs/formats.md says how to verify it. A receipt file adds `format_version` and `handovers`.
+      description: docs/reference/formats.md says how to verify it. A receipt file adds `format_version` and `handovers`.
       type: object
       required: [transaction, proof]
       additionalProperties: false
@@ -1465,7 +1465,7 @@ components:
         proof: {$ref: "#/components/schemas/IdProof"}
         finality: {$ref: "#/components/schemas/FinalityProof"}
     IdProof:
-      description: docs/formats.md says how to verify it.
+      description: docs/reference/formats.md says how to verify it.
       type: object
       required: [account_id, statuses, base_hash, sections, id_trie, account_count, siblings]
       additionalProperties: false

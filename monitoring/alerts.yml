@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape each ledger as one job. docs/operations.md says what to do about each alert.
+# Prometheus alert rules. Scrape each ledger as one job. docs/operate/operations.md says what to do about each alert.
 groups:
   - name: proofledger
     rules:

@@ -24,7 +24,7 @@ stop_cluster() {
   fi
   if ((exit_code == 0)); then
     rm -r "$demo_directory"
-    print_heading "The demo passed. The programs are in build/release/bin, and docs/commands.md describes them."
+    print_heading "The demo passed. The programs are in build/release/bin, and docs/use/commands.md describes them."
   else
     echo "The demo failed. The nodes' logs are in $cluster/logs." >&2
   fi

@@ -1,4 +1,4 @@
-/* The consensus protocol against adversarial leaders and an adversarial network; docs/model.md explains the
+/* The consensus protocol against adversarial leaders and an adversarial network; docs/internals/model.md explains the
  * abstractions. Each iteration of the loop is one step: a ballot is signed, or a validator restarts or rejoins. A
  * choice that the rules refuse jumps to end_step and changes nothing.
  *

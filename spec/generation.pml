@@ -1,4 +1,4 @@
-/* The interval between a recovery that may have lost blocks and the start of its generation; docs/model.md explains the
+/* The interval between a recovery that may have lost blocks and the start of its generation; docs/internals/model.md explains the
  * abstractions. Each iteration of the loop is one step of the adversary, who controls all leaders, the network, restarts
  * and when governance acts. Defining a NO_ macro removes one rule. */
 

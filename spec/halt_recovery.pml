@@ -1,4 +1,4 @@
-/* A recovery that governance signs for a lost voting record; docs/model.md explains the abstractions. Each iteration of
+/* A recovery that governance signs for a lost voting record; docs/internals/model.md explains the abstractions. Each iteration of
  * the loop is one step of the adversary, who controls all leaders, the network, and when governance acts. Defining a
  * NO_ macro removes one rule. */
 

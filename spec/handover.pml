@@ -1,4 +1,4 @@
-/* The hand-over from epoch 0 to epoch 1; docs/model.md explains the abstractions. Each iteration of the loop is one
+/* The hand-over from epoch 0 to epoch 1; docs/internals/model.md explains the abstractions. Each iteration of the loop is one
  * step of the adversary, who controls all leaders and the network. A leader crash or a partition at the boundary is a
  * run in which only some validators, or none, get the hand-over certificate. Defining a NO_ macro removes one rule. */
 

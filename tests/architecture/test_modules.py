@@ -1,4 +1,4 @@
-"""Compares the includes and links of src/ with the module table of docs/architecture.md."""
+"""Compares the includes and links of src/ with the module table of docs/internals/architecture.md."""
 
 import json
 import re
@@ -18,7 +18,7 @@ THREAD_PATTERN = re.compile(r"std::(j?thread|async|\w*mutex|atomic)\b|base/paral
 
 def read_table_directories():
     """Returns the directory of each module in the table. A row without a group continues the group above it."""
-    section = (ROOT / "docs/architecture.md").read_text().split("## Modules")[1]
+    section = (ROOT / "docs/internals/architecture.md").read_text().split("## Modules")[1]
     directories, group = [], None
     for group_cell, module_cell in re.findall(r"^\|([^|]*)\|([^|]*)\|", section, re.MULTILINE):
         group = group_cell.strip(" `") or group

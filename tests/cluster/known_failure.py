@@ -1,4 +1,4 @@
-"""Marks the assertion of an open bug as expected to fail. See docs/testing.md."""
+"""Marks the assertion of an open bug as expected to fail. See docs/internals/testing.md."""
 
 import contextlib
 import sys

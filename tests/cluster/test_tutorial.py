@@ -1,4 +1,4 @@
-"""Runs the commands of docs/tutorial.md in order, and finds the lines of each output block in what they print."""
+"""Runs the commands of docs/use/tutorial.md in order, and finds the lines of each output block in what they print."""
 
 import os
 import re
@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase
 
-TUTORIAL_FILE = Path(__file__).parents[2] / "docs/tutorial.md"
+TUTORIAL_FILE = Path(__file__).parents[2] / "docs/use/tutorial.md"
 
 
 class TutorialTest(ClusterTestCase):

@@ -1,5 +1,5 @@
-// Pins the verification rule of docs/formats.md. Nodes that disagree on one of these cases would disagree on whether
-// a transaction is valid.
+// Pins the verification rule of docs/reference/formats.md. Nodes that disagree on one of these cases would disagree on
+// whether a transaction is valid.
 
 #include "crypto/ed25519.hpp"
 

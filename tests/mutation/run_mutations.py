@@ -34,10 +34,10 @@ def find_stale_entries():
             messages.append(f"{mutation.name}: {mutation.path} has {mutation.original!r} {count} times, expected 1")
         messages += [f"{mutation.name}: the test {test.name} does not exist"
                      for test in mutation.tests if test != SEEDS and test.name not in test_names]
-    documented_names = re.findall(r"`(\w+Test\.\w+|test_\w+)`", (ROOT / "docs/promises.md").read_text())
+    documented_names = re.findall(r"`(\w+Test\.\w+|test_\w+)`", (ROOT / "docs/reference/promises.md").read_text())
     for path in (ROOT / "tests/cluster").glob("test_*.py"):
         test_names.update(re.findall(r"def (test_\w+)", path.read_text()))
-    return messages + [f"docs/promises.md: the test {name} does not exist"
+    return messages + [f"docs/reference/promises.md: the test {name} does not exist"
                        for name in documented_names if name not in test_names]
 
 

@@ -9,7 +9,8 @@
 
 namespace proofledger {
 
-/// Passes only if exactly one EXPECT_* fails in `assertion`. `bug` describes the open bug. See docs/testing.md.
+/// Passes only if exactly one EXPECT_* fails in `assertion`. `bug` describes the open bug. See
+/// docs/internals/testing.md.
 void expect_known_failure(std::string_view bug, const std::invocable auto& assertion) {
   testing::TestPartResultArray results;
   {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The root of an id trie as docs/formats.md defines it. It shares no logic with src/state_machine/ids.
+// The root of an id trie as docs/reference/formats.md defines it. It shares no logic with src/state_machine/ids.
 
 #include <map>
 

@@ -1,8 +1,8 @@
 #pragma once
 
-// A naive model of docs/ledger.md that shares no logic with src/state_machine/ledger: a list of accounts, a set of
-// every used nonce, a map of every used attempt, and a recursive rebuild of the whole tree for each root. It knows only
-// the genesis membership, with the test governance keys.
+// A naive model of docs/internals/ledger.md that shares no logic with src/state_machine/ledger: a list of accounts, a
+// set of every used nonce, a map of every used attempt, and a recursive rebuild of the whole tree for each root. It
+// knows only the genesis membership, with the test governance keys.
 
 #include <deque>
 #include <map>

@@ -1,4 +1,4 @@
-// Checks of statuses, pruned answers and tokens, from docs/openapi.yaml, docs/retention.md and docs/access-control.md.
+// Checks of statuses, pruned answers and tokens, from docs/openapi.yaml, docs/operate/retention.md and docs/operate/access-control.md.
 import type { OutcomePage, TransactionResponse } from "../format/api.js";
 import { STATE_REFUSALS } from "../format/api.js";
 import { parseNodeIndex } from "../format/membership.js";

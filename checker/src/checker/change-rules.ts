@@ -1,4 +1,4 @@
-// The rules of a membership change, from docs/membership.md and docs/formats.md.
+// The rules of a membership change, from docs/operate/membership.md and docs/reference/formats.md.
 import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange } from "../format/api.js";
 import { applyDelta, computeGovernanceMessage, encodeDelta, getMemberKey, hasCustody } from "../format/membership.js";
 import { hasQuorum, isOccupied, MEMBER_LISTS } from "../format/membership.js";

@@ -25,7 +25,7 @@ export interface CheckerSettings {
   threadCount: number;
 }
 
-/** docs/history-checker.md states the promise of each. */
+/** docs/internals/history-checker.md states the promise of each. */
 export type CheckName = keyof ReturnType<typeof createChecks>;
 
 export interface Report {

@@ -1,4 +1,4 @@
-// Checks of the promises in docs/currencies.md. That all legs apply or none follows from `replay`.
+// Checks of the promises in docs/use/currencies.md. That all legs apply or none follows from `replay`.
 import { formatRoles, formatSupplies } from "../format/registry.js";
 import { listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
 import { replayLedger } from "./model-checks.js";

@@ -69,7 +69,7 @@ export function checkCopies(observations: Observations, verdict: Verdict): void 
 }
 
 /**
- * Under docs/sharding.md, a block that has reached its assigned copy count keeps it, less one for each holder under repair.
+ * Under docs/operate/sharding.md, a block that has reached its assigned copy count keeps it, less one for each holder under repair.
  * A membership change may leave f + 3 copies until the count is reached again, at the latest in the last scan.
  */
 export function checkShardCopies(observations: Observations, verdict: Verdict): void {

@@ -1,4 +1,4 @@
-// Checks of payments with idempotency keys, from docs/ledger.md and docs/http-api.md.
+// Checks of payments with idempotency keys, from docs/internals/ledger.md and docs/use/http-api.md.
 import type { Hex, IdStatus } from "../format/api.js";
 import { findUsedAttempt, listUsedAttempts, type UsedAttempt } from "../format/payment-id.js";
 import { formatUseKey, hasSameOperation, listCosignatures } from "../format/transaction.js";

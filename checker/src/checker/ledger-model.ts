@@ -1,4 +1,4 @@
-// A model of the registry and the recorders' wallets, written from the rules of docs/ledger.md.
+// A model of the registry and the recorders' wallets, written from the rules of docs/internals/ledger.md.
 import type { Hex, Operation, Outcome, OutcomeRecord, Registry, RegistryDelta } from "../format/api.js";
 import type { AccountMode, Cosignature, RoleAssignment, Transaction } from "../format/api.js";
 import { ACCOUNT_MODES } from "../format/api.js";

@@ -1,4 +1,4 @@
-// Verifies proofs against the genesis, as docs/formats.md specifies. Each function throws on an invalid proof.
+// Verifies proofs against the genesis, as docs/reference/formats.md specifies. Each function throws on an invalid proof.
 // The pairing check of a certificate is separate, in signatures.ts, so that it can run on several threads.
 import type { AccountReport, Certificate, FinalityProof, Header, Hex, Membership } from "../format/api.js";
 import type { FinalIdProof, FinalRegistryProof, OutcomeProof, OutcomeRecord, Receipt } from "../format/api.js";

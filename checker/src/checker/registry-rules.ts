@@ -1,4 +1,4 @@
-// The conditions under which a registry change executes, from docs/ledger.md.
+// The conditions under which a registry change executes, from docs/internals/ledger.md.
 import type { RegistryChange, RegistryDelta, RoleAssignment } from "../format/api.js";
 import { compareAssignments, computeRegistryMessage } from "../format/registry.js";
 import { groupBy } from "../support/collections.js";

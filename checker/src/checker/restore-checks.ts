@@ -1,4 +1,4 @@
-// Checks of the promises in docs/generations.md. They compare the abandoned branches with the resulting chain.
+// Checks of the promises in docs/operate/generations.md. They compare the abandoned branches with the resulting chain.
 import type { Generation, OutcomePage, Statement, TransactionResponse } from "../format/api.js";
 import { hashHeader } from "../format/chain.js";
 import { getGeneration } from "../format/registry.js";

@@ -1,4 +1,4 @@
-// The skips of docs/ledger.md that depend on attempts, modes, generations and time.
+// The skips of docs/internals/ledger.md that depend on attempts, modes, generations and time.
 import { ACCOUNT_MODES, type AccountMode, type Transaction } from "../format/api.js";
 import { createReservedId, findUsedAttempt, isReservedId } from "../format/payment-id.js";
 import { listCosignatures } from "../format/transaction.js";

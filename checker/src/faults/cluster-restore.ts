@@ -1,4 +1,4 @@
-// A restore of the whole cluster from backups that lack its last final blocks, as in docs/backup.md.
+// A restore of the whole cluster from backups that lack its last final blocks, as in docs/operate/backup.md.
 import { join } from "node:path";
 import type { Recording } from "../recorder/recorder.js";
 import { retryCursors } from "../recorder/readers.js";

@@ -41,7 +41,7 @@ export class PayoutRunner {
 
   /**
    * Pays files until `hasEnded` returns true, and then writes the expected balances. After a restore, it first rechecks and
-   * repeats every file, as docs/payouts.md advises. `signal` terminates the commands.
+   * repeats every file, as docs/use/payouts.md advises. `signal` terminates the commands.
    */
   async run(hasEnded: () => boolean, signal: AbortSignal): Promise<void> {
     const { cluster, writeEvent } = this.controller;

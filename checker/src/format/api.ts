@@ -1,4 +1,4 @@
-// The JSON values of docs/openapi.yaml and docs/formats.md.
+// The JSON values of docs/openapi.yaml and docs/reference/formats.md.
 
 export type Hex = string;
 /** A decimal string. */

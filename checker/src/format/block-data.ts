@@ -1,4 +1,4 @@
-// The answer to a BlockQuery, as in docs/client-protocol.md.
+// The answer to a BlockQuery, as in docs/reference/client-protocol.md.
 import { createRange, requireValue } from "../support/collections.js";
 import type { Hex, Uint64 } from "./api.js";
 import { computeMerkleRoot, encodeUint64, formatHex, hashParts, parseHex } from "./encoding.js";

@@ -1,4 +1,4 @@
-// The binary encoding, hashes and Merkle trees of docs/formats.md.
+// The binary encoding, hashes and Merkle trees of docs/reference/formats.md.
 import { blake3 } from "@noble/hashes/blake3";
 import { requireValue } from "../support/collections.js";
 import type { Hex } from "./api.js";

@@ -1,4 +1,4 @@
-// The id trie of docs/formats.md.
+// The id trie of docs/reference/formats.md.
 import { requireValue } from "../support/collections.js";
 import { ATTEMPT_STATES, type AttemptState, type Hex, type PaymentAttempt } from "./api.js";
 import { encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";

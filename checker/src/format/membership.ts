@@ -1,4 +1,4 @@
-// The memberships, deltas and governance signatures of docs/formats.md.
+// The memberships, deltas and governance signatures of docs/reference/formats.md.
 import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange, SlotUpdate } from "./api.js";
 import { encodeList, encodeOptional, encodeString, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";
 import { hashParts, parseHex, ZERO_HASH } from "./encoding.js";

@@ -1,4 +1,4 @@
-// The nonce trees of docs/ledger.md.
+// The nonce trees of docs/internals/ledger.md.
 import type { Hex } from "./api.js";
 import { formatHex, hashParts, parseHex, ZERO_HASH } from "./encoding.js";
 

@@ -1,4 +1,4 @@
-// The payment ids and attempts of docs/formats.md and docs/ledger.md.
+// The payment ids and attempts of docs/reference/formats.md and docs/internals/ledger.md.
 import type { AttemptState, Hex, Outcome, PaymentAttempt, Transaction } from "./api.js";
 import { encodeUint16, encodeUint32, encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";
 

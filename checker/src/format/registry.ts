@@ -1,4 +1,4 @@
-// The registry of docs/ledger.md.
+// The registry of docs/internals/ledger.md.
 import type { Currency, Generation, Genesis, Hex, Registry, RegistryDelta, RoleAssignment, Uint64 } from "./api.js";
 import { ROLES } from "./api.js";
 import { encodeList, encodeOptional, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";

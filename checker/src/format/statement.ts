@@ -1,4 +1,4 @@
-// Which statements list an outcome, from docs/ledger.md.
+// Which statements list an outcome, from docs/internals/ledger.md.
 import type { OutcomeEntry } from "./api.js";
 import { listCosignatures, listPostings } from "./transaction.js";
 

@@ -1,4 +1,4 @@
-// The transactions of docs/ledger.md.
+// The transactions of docs/internals/ledger.md.
 import { ed25519 } from "@noble/curves/ed25519";
 import { createPublicKey, verify } from "node:crypto";
 import type { Cosignature, Hex, Operation, Outcome, PaymentAttempt, Transaction } from "./api.js";

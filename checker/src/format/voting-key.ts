@@ -1,4 +1,4 @@
-// The BLS keys of docs/formats.md.
+// The BLS keys of docs/reference/formats.md.
 import { bls12_381 } from "@noble/curves/bls12-381";
 import { createHash, hkdfSync } from "node:crypto";
 import type { Validator } from "./api.js";

@@ -1,4 +1,4 @@
-// A client of the binary protocol (docs/network.md, docs/client-protocol.md), because HTTP serves no block data.
+// A client of the binary protocol (docs/internals/network.md, docs/reference/client-protocol.md), because HTTP serves no block data.
 import { randomBytes } from "node:crypto";
 import { connect, type TLSSocket } from "node:tls";
 import { encodeUint32, encodeUint64, encodeUint8, formatHex, parseHex } from "../format/encoding.js";

@@ -1,4 +1,4 @@
-// The scenarios of docs/currencies.md: atomic transfers, issuance, redemption, freezing and registry changes.
+// The scenarios of docs/use/currencies.md: atomic transfers, issuance, redemption, freezing and registry changes.
 import { randomBytes, randomInt } from "node:crypto";
 import type { FinalRegistryProof, Leg, Operation, RegistryDelta, RoleAssignment, Transaction } from "../format/api.js";
 import { compareAssignments, computeRegistryMessage, includesAssignment } from "../format/registry.js";

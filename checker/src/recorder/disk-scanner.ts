@@ -1,4 +1,4 @@
-// Reads the holders' block logs as docs/storage.md specifies them. It does not verify checksums.
+// Reads the holders' block logs as docs/internals/storage.md specifies them. It does not verify checksums.
 import { closeSync, fstatSync, openSync, readdirSync, readSync } from "node:fs";
 import { join } from "node:path";
 import { formatBlockKey, type WriteEvent } from "../history.js";

@@ -1,4 +1,4 @@
-// The life of a legacy wallet that imports its keys, as in docs/ledger.md.
+// The life of a legacy wallet that imports its keys, as in docs/internals/ledger.md.
 import { randomBytes } from "node:crypto";
 import type { ImportedId, Operation, Transaction } from "../format/api.js";
 import { createReservedId } from "../format/payment-id.js";

@@ -1,4 +1,4 @@
-// The accounts of docs/ledger.md, and their proofs.
+// The accounts of docs/internals/ledger.md, and their proofs.
 
 import { VerificationError } from "../errors.js";
 import { finalityProofCodec } from "./chain.js";

@@ -1,4 +1,4 @@
-// The genesis, headers and certificates of docs/formats.md.
+// The genesis, headers and certificates of docs/reference/formats.md.
 
 import {
   byteList,

@@ -1,4 +1,4 @@
-// The operations of docs/ledger.md, in both transaction formats.
+// The operations of docs/internals/ledger.md, in both transaction formats.
 
 import {
   absent,

@@ -1,4 +1,4 @@
-// The ids that a wallet derives from idempotency keys; see "Payment ids" in docs/formats.md.
+// The ids that a wallet derives from idempotency keys; see "Payment ids" in docs/reference/formats.md.
 
 import { defineFixedBytes, defineStructure, uint16, type ValueOf } from "./codec.js";
 import { hashBytes } from "./hash.js";

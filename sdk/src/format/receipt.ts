@@ -1,4 +1,4 @@
-// Outcomes and their proofs; see docs/formats.md.
+// Outcomes and their proofs; see docs/reference/formats.md.
 
 import { finalityProofCodec, type Handover, handoverCodec } from "./chain.js";
 import {

@@ -1,4 +1,4 @@
-// The registry of docs/ledger.md: currencies, supplies, roles and generations.
+// The registry of docs/internals/ledger.md: currencies, supplies, roles and generations.
 
 import { VerificationError } from "../errors.js";
 import { currencyCodec, finalityProofCodec } from "./chain.js";

@@ -1,4 +1,4 @@
-// Transactions of both formats, their hashes and the messages that their parties sign; see docs/formats.md.
+// Transactions of both formats, their hashes and the messages that their parties sign; see docs/reference/formats.md.
 
 import {
   bytes32,

@@ -1,4 +1,4 @@
-// Reads the partial id trie of docs/ledger.md. Its root is then compared with a final state, which holds only
+// Reads the partial id trie of docs/internals/ledger.md. Its root is then compared with a final state, which holds only
 // well-formed tries, so the shape needs no check beyond those that bound the work and keep the hash unambiguous.
 
 import { VerificationError } from "../errors.js";

@@ -1,4 +1,4 @@
-// Reads the nonce tree of docs/ledger.md. Its root is then compared with a final state, which holds only well-formed
+// Reads the nonce tree of docs/internals/ledger.md. Its root is then compared with a final state, which holds only well-formed
 // trees, so the shape needs no check beyond those that bound the work.
 
 import { isDeepStrictEqual } from "node:util";

@@ -94,7 +94,7 @@ export class Cluster {
     rmSync(this.rootDirectory, { recursive: true });
   }
 
-  /** Validators keep these in the user's home directory; see docs/consensus.md. */
+  /** Validators keep these in the user's home directory; see docs/internals/consensus.md. */
   removeStartIdCopies(): void {
     const { chain_id: chainId } = JSON.parse(this.readFile("deployment.json")) as { chain_id: string };
     assert.match(chainId, /^[0-9a-f]{64}$/);

@@ -2,7 +2,7 @@ import assert, { AssertionError } from "node:assert/strict";
 
 /**
  * Passes only if the synchronous `assertion` throws an `AssertionError`. `bug` describes the open bug.
- * See docs/testing.md.
+ * See docs/internals/testing.md.
  */
 export function expectKnownFailure(bug: string, assertion: () => void): void {
   try {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Tells a payment with a nonce from an equal one. See journal/client-idempotency-keys.md.
+// Tells a payment with a nonce from an equal one. See journal/decisions/clients/client-idempotency-keys.md.
 
 #include "ledger/transaction.hpp"
 

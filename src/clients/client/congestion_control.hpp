@@ -8,7 +8,7 @@
 namespace proofledger {
 
 /// Limits the rate of submissions to one producer. The limit falls towards the rate of its receipts after a refusal,
-/// and rises only after a round trip without one. See journal/client-retries.md.
+/// and rises only after a round trip without one. See journal/decisions/clients/client-retries.md.
 class CongestionControl {
  public:
   bool can_send(TimePoint now) const { return now >= resume_time_ && tick_sent_count_ < tick_limit_; }

@@ -13,7 +13,7 @@ inline constexpr Duration lane_skew_max = 400ms;
 
 /// Distinguishes a lost transaction from slow finality. An accepted transaction is executed within a few blocks. So
 /// once blocks that were executed well after it was sent are final, and it has no receipt, it is in none of them. While
-/// ordering or finality stalls, nothing counts as lost. See journal/client-retries.md.
+/// ordering or finality stalls, nothing counts as lost. See journal/decisions/clients/client-retries.md.
 class LossDetector {
  public:
   /// A transaction is lost when this many later samples, each with a new executed height, are final.

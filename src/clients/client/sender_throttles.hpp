@@ -7,7 +7,7 @@
 namespace proofledger {
 
 /// Keeps the backlog of each sender that producers refuse as overloaded, so that it delays no other sender. Such a
-/// sender has a window of unanswered attempts at each producer. See journal/admission.md.
+/// sender has a window of unanswered attempts at each producer. See journal/decisions/ordering/admission.md.
 class SenderThrottles {
  public:
   struct Window {

@@ -30,7 +30,8 @@ struct ClientSettings {
   /// The time that one producer gets for an answer. A submission is hedged at another after two-thirds of it, or
   /// sooner if the producer is late compared with the others.
   Duration attempt_timeout = 1500ms;
-  /// Rejects every certificate of an earlier epoch, and a chain that does not lead to it. See docs/membership.md.
+  /// Rejects every certificate of an earlier epoch, and a chain that does not lead to it. See
+  /// docs/operate/membership.md.
   std::optional<PinnedCheckpoint> checkpoint;
 };
 

@@ -9,7 +9,8 @@ namespace proofledger {
 /// The interval at which the client runs its timers.
 inline constexpr Duration client_tick_interval = 10ms;
 
-/// Decides when and where each submission is sent and resent. Its policy is explained in journal/client-retries.md.
+/// Decides when and where each submission is sent and resent. Its policy is explained in
+/// journal/decisions/clients/client-retries.md.
 class SubmissionSender {
  public:
   SubmissionSender(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, ClientStatistics& statistics);

@@ -30,7 +30,7 @@ bool is_valid_public_key(const PublicKey& public_key);
 /// stored blocks can contain. Neither result depends on the version of libsodium.
 bool is_valid_member_key(const PublicKey& public_key);
 
-/// The one Ed25519 verification rule of every node; docs/formats.md specifies it.
+/// The one Ed25519 verification rule of every node; docs/reference/formats.md specifies it.
 bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature);
 
 }  // namespace proofledger

@@ -31,7 +31,7 @@ constexpr Channel get_last_enumerator(Channel) {
   return Channel::membership;
 }
 
-/// Largest message on any channel. Validators and clients may send less; see docs/network.md.
+/// Largest message on any channel. Validators and clients may send less; see docs/internals/network.md.
 inline constexpr size_t message_size_max = size_t{16} << 20;
 
 /// Receives the events of a Transport on the protocol thread, never from inside a call to the Transport.

@@ -20,7 +20,7 @@ struct AccountRange {
   auto operator<=>(const AccountRange&) const = default;
 };
 
-/// What an authenticated client may do; see docs/access-control.md.
+/// What an authenticated client may do; see docs/operate/access-control.md.
 struct AccessGrant {
   /// Empty for an anonymous client of a development cluster.
   std::optional<TokenId> token_id;

@@ -5,7 +5,8 @@
 namespace proofledger {
 
 /// Numbers of holders, each including the holder that acts. A release quorum and a read quorum share an honest holder
-/// while fewer than release_count + read_count - holder_count holders lie. See journal/current-answers.md.
+/// while fewer than release_count + read_count - holder_count holders lie. See
+/// journal/decisions/ordering/current-answers.md.
 struct AnswerQuorums {
   size_t holder_count = 0;
   /// The grants that a holder needs before it gives receipts or state of a height.

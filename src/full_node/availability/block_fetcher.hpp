@@ -32,7 +32,8 @@ class BlockFetcher {
   /// Sets the holder that is asked when no other claims to have a block.
   void set_leader(uint32_t leader_index) { leader_index_ = leader_index; }
   /// Sets the round-trip time of Channel::bulk that a faulty minority cannot raise. Timeouts grow with it, because a
-  /// request for data that is queued on congested links would add to the congestion. See journal/data-path.md.
+  /// request for data that is queued on congested links would add to the congestion. See
+  /// journal/decisions/ordering/data-path.md.
   void set_round_trip(Duration round_trip);
   /// While throttled, only one block of the chain is fetched at a time.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }

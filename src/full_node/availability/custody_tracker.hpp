@@ -9,7 +9,8 @@ namespace proofledger {
 
 /// Attests the durable blocks of the chain, and collects all holders' attestations into custody certificates.
 ///
-/// It keeps one chain of attestations for each holder, so abandoned forks use up nothing. See journal/custody.md.
+/// It keeps one chain of attestations for each holder, so abandoned forks use up nothing. See
+/// journal/decisions/ordering/custody.md.
 class CustodyTracker {
  public:
   CustodyTracker(const HolderContext& context, const BlockTree& tree);

@@ -7,7 +7,7 @@ namespace proofledger {
 
 /// Measures by how much each leader candidate is slower than its peers, as this holder sees it. A probe on
 /// Channel::bulk waits for the same links and threads as a batch does. The finalized height waits for execution and
-/// the disk too. See journal/degraded-producers.md.
+/// the disk too. See journal/decisions/faults/degraded-producers.md.
 class DelayMeter {
  public:
   explicit DelayMeter(const HolderContext& context);

@@ -5,7 +5,7 @@
 namespace proofledger {
 
 /// Measures, for each leader, by how many bytes the abandoned blocks that were stored in its views exceed the blocks
-/// that were finalized since. See journal/abandoned-forks.md.
+/// that were finalized since. See journal/decisions/faults/abandoned-forks.md.
 class ForkMeter {
  public:
   /// Charges the following blocks to `leader_index`. Clears its usage if each of the last `faulty_count_max` views

@@ -15,7 +15,8 @@ inline constexpr Duration certificate_sync_timeout = 60s;
 
 /// Tells whether this holder's final state includes every height that an honest holder has released. It probes the
 /// other holders for their final heights and their grants. A report names its probe, so messages that waited in a
-/// socket during a pause confirm nothing. journal/current-answers.md has the quorum-intersection argument.
+/// socket during a pause confirm nothing. journal/decisions/ordering/current-answers.md has the quorum-intersection
+/// argument.
 class FreshnessMonitor {
  public:
   struct Heights {

@@ -42,7 +42,7 @@ class PeerTable {
   /// Returns true for this holder, and for a connected one whose status is recent.
   bool is_live(uint32_t index) const;
   /// Returns true for a live holder, unless most holders have sent several routine messages since its last message.
-  /// Under load, that takes about 100 ms. See journal/domain-failover.md.
+  /// Under load, that takes about 100 ms. See journal/decisions/faults/domain-failover.md.
   bool is_responsive(uint32_t index) const { return is_live(index) && !peers_[index].is_suspected; }
   /// Returns for how long the link was open since the holder's last message. Pauses of this process do not count.
   Duration get_silence(uint32_t index) const { return peers_[index].silence; }

@@ -7,7 +7,7 @@ namespace proofledger {
 
 /// Limits the heights whose receipts and state this holder gives to clients to those that a release quorum has granted,
 /// so that every read quorum learns of them. Holders grant a height when they verify its proposal, so the grants travel
-/// while the validators vote. See journal/current-answers.md.
+/// while the validators vote. See journal/decisions/ordering/current-answers.md.
 ///
 /// Signers can lose their disks while the validators vote, so a height also waits until block_copy_count_min connected
 /// holders have confirmed that they store the final block.

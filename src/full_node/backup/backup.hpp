@@ -1,6 +1,6 @@
 #pragma once
 
-// Backup and restore of a node's data directory. Blocking. File system failures throw. See docs/backup.md.
+// Backup and restore of a node's data directory. Blocking. File system failures throw. See docs/operate/backup.md.
 
 #include <set>
 

@@ -201,7 +201,7 @@ class Examination {
     return Finding{"validators_locked",
                    fmt::format("Validators run, but refuse proposals that omit their locked block: {}. Start the "
                                "absent holders and validators, which may have that block or its lock proof. Failing "
-                               "that, see \"Lock proofs\" in docs/consensus.md.",
+                               "that, see \"Lock proofs\" in docs/internals/consensus.md.",
                                format_names(names)),
                    names};
   }

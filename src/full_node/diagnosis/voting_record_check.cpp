@@ -61,7 +61,8 @@ std::string format_quorum_advice(std::span<const NodeReport> reports) {
   }
   return fmt::format(
       "Start or reconnect those that are down. If they run, and their status has awaits_holders 1, start the absent "
-      "holders. If it has awaits_locked_block 1, see \"Lock proofs\" in docs/consensus.md. If it has has_voting_record "
+      "holders. If it has awaits_locked_block 1, see \"Lock proofs\" in docs/internals/consensus.md. If it has "
+      "has_voting_record "
       "0, {}",
       recovery_advice);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The rows of the outcome index that list the postings of accounts. See journal/account-history.md.
+// The rows of the outcome index that list the postings of accounts. See journal/decisions/storage/account-history.md.
 //
 // A row also has the account's running total of changes, so the sum over any range is a difference of two totals. The
 // totals are kept in memory and start from 0 whenever the database is opened; each such period is a generation.

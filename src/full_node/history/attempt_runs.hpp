@@ -1,6 +1,6 @@
 #pragma once
 
-// What the outcome index keeps of used attempts. See journal/outcome-index-ids.md.
+// What the outcome index keeps of used attempts. See journal/decisions/storage/outcome-index-ids.md.
 
 #include "ledger/committer.hpp"
 

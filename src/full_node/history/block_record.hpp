@@ -1,7 +1,7 @@
 #pragma once
 
 // The payload of a record in a block file. Its transactions are in groups of 64, after a table with the offset of each
-// group, so that a few can be read without the rest. See docs/storage.md.
+// group, so that a few can be read without the rest. See docs/internals/storage.md.
 
 #include "ordering/manifest.hpp"
 #include "storage/record_log.hpp"

@@ -45,7 +45,8 @@ uint64_t encode_clock_dispute(uint64_t timestamp_ms, const TimeRange& clocks);
 /// Dates the blocks of a chain. Ledger time never decreases. Unless timestamps fall by over a minute, it is the highest
 /// timestamp up to the block. Otherwise, the fewest unchecked blocks that explain the falls count as stamped by a wrong
 /// clock, and are dated between their neighbors. So are checked blocks, if the fall undoes a provisional jump. No other
-/// date ever changes. See journal/block-time.md and journal/clock-excursion-changes-closed-periods.md.
+/// date ever changes. See journal/decisions/ordering/block-time.md and
+/// journal/bugs/time/clock-excursion-changes-closed-periods.md.
 class LedgerTimes {
  public:
   LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& evidence);

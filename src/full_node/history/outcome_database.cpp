@@ -39,7 +39,8 @@ constexpr std::string_view staged_pruning_table_name = "staged-pruning.table";
 static_assert(staged_table_name.ends_with(staged_table_extension) &&
               staged_pruning_table_name.ends_with(staged_table_extension));
 
-// A look-up seeks once in every sorted run; fewer runs cost more rewriting. See journal/outcome-index.md.
+// A look-up seeks once in every sorted run; fewer runs cost more rewriting. See
+// journal/decisions/storage/outcome-index.md.
 constexpr int sorted_run_count_target = 20;
 // Each of three concurrent compactions can hold sorted_run_count_target tables, and more arrive meanwhile.
 constexpr int uncompacted_table_count_max = 4 * sorted_run_count_target;

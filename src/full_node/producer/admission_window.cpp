@@ -43,11 +43,13 @@ constexpr double unpaced_fraction = 0.5;
 /// The demand of another lane is taken to be this multiple of its recent rate, so that it can grow to an equal share.
 constexpr double lane_demand_factor = 1.25;
 /// Between these rates, in transactions a second, the stages of ever larger blocks add up to large_block_delay_max.
-/// Taking that for a queue would hold the rate far below the capacity. See journal/throughput-ceiling.md.
+/// Taking that for a queue would hold the rate far below the capacity. See
+/// journal/decisions/ordering/throughput-ceiling.md.
 constexpr double large_block_rate_min = 330'000;
 constexpr double large_block_rate_max = 600'000;
 constexpr Duration large_block_delay_max = 400ms;
-/// Likewise at lower rates, where a block's proof starts to need all failure domains. See journal/domain-failover.md.
+/// Likewise at lower rates, where a block's proof starts to need all failure domains. See
+/// journal/decisions/faults/domain-failover.md.
 constexpr double spread_block_rate_min = 30'000;
 constexpr double spread_block_rate_max = 150'000;
 constexpr Duration spread_block_delay_max = 130ms;

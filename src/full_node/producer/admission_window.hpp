@@ -44,7 +44,8 @@ class StageMeter {
 };
 
 /// Paces this producer's lane, so that the backlog of all lanes is what the cluster completes within a target delay.
-/// Every producer sees the same batches and blocks, so they need not exchange anything. See journal/admission.md.
+/// Every producer sees the same batches and blocks, so they need not exchange anything. See
+/// journal/decisions/ordering/admission.md.
 class AdmissionWindow {
  public:
   struct Sample {

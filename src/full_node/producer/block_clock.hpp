@@ -10,7 +10,7 @@
 namespace proofledger {
 
 /// Chooses and checks block timestamps by the clocks of all live holders, so that no single clock decides a date or
-/// stops a block. See journal/block-time.md.
+/// stops a block. See journal/decisions/ordering/block-time.md.
 class BlockClock {
  public:
   /// `recovered_blocks` are the unfinalized blocks that were on disk at the start.

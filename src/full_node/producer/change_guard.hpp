@@ -8,7 +8,7 @@ namespace proofledger {
 
 /// Keeps a holder from ordering or attesting an unsafe change: one that governance has signed, but that would leave
 /// final blocks with too few copies. Admission refuses it too, but a faulty producer skips admission, and a holder can
-/// fail after it. See journal/custody.md.
+/// fail after it. See journal/decisions/ordering/custody.md.
 ///
 /// A refusal lapses only after a restart. Holders judge by heartbeats, so they can disagree. A change that has stalled
 /// finality through the view of an honest leader is therefore suspended: leaders drop it for a time, even if they find

@@ -6,7 +6,8 @@
 namespace proofledger {
 
 /// Decides from the reports of all leader candidates which producers are slower than their peers. A producer's delay is
-/// the median of the reports about it, so neither liars nor slow observers decide. See journal/degraded-producers.md.
+/// the median of the reports about it, so neither liars nor slow observers decide. See
+/// journal/decisions/faults/degraded-producers.md.
 class DegradationMonitor {
  public:
   DegradationMonitor(const HolderContext& context, Duration leader_timeout);

@@ -1,8 +1,8 @@
 #pragma once
 
 // Keeps a part of jemalloc's heap resident. A virtual machine can take 4 ms to fault in one megabyte, so a step in load
-// would otherwise stall every thread that allocates. See journal/producer-cpu.md. Only main.cpp includes this file,
-// because only that program links jemalloc.
+// would otherwise stall every thread that allocates. See journal/decisions/ordering/producer-cpu.md. Only main.cpp
+// includes this file, because only that program links jemalloc.
 
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>

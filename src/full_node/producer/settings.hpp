@@ -17,7 +17,7 @@ struct ProducerSettings {
   /// The lowest derived number: about 30 s of peak load. Not a configuration key; simulations lower it.
   uint64_t derived_tail_size_min = 5'000'000;
   /// The delay that a backlog may add between admission and proof. Beyond it, the heaviest senders are refused. Minutes
-  /// let a deep tail build up instead, behind which every sender waits. See journal/admission.md.
+  /// let a deep tail build up instead, behind which every sender waits. See journal/decisions/ordering/admission.md.
   Duration queue_delay_max = 400ms;
   /// Longest time that a transaction waits for its batch to be sealed. A busy lane doubles it.
   Duration batch_interval = 5ms;
@@ -32,7 +32,7 @@ struct ProducerSettings {
   /// Finalized transactions between two snapshots; 0 derives the interval from the account count.
   uint64_t snapshot_interval_transactions = 0;
   /// The memory for finalized ids that are not in a page yet, as each snapshot leaves it. More of it saves page writes,
-  /// and makes snapshots larger. See journal/id-store.md.
+  /// and makes snapshots larger. See journal/decisions/storage/id-store.md.
   uint32_t id_buffer_mib = 256;
   /// The memory for pages of ids, apart from the operating system's cache.
   uint32_t id_cache_mib = 256;
@@ -44,17 +44,19 @@ struct ProducerSettings {
   /// Interval between the checks that count the copies of a random block; 0 sends none.
   Duration custody_check_interval = 10s;
   /// A producer prunes the final blocks before the newest this many, once archives hold them; an archive ignores it. It
-  /// bounds the disk, and is off (0) because it needs archives and deletes data. See journal/retention.md.
+  /// bounds the disk, and is off (0) because it needs archives and deletes data. See
+  /// journal/decisions/storage/retention.md.
   uint64_t retention_block_count = 0;
   /// Archives, each in another failure domain, that must pass a check for a block before it is pruned. 4 leaves
   /// three copies if one of them lies.
   uint32_t retention_archive_count = 4;
   /// Of the final blocks before the newest this many, a producer keeps only its assigned shards: 9 of 16 holders then
   /// store each. It is off (0) because the producer's disk or backup alone no longer restores the chain. Turn it on
-  /// with over 8 holders, once backups come from an archive or a producer that leaves it off. See journal/sharding.md.
+  /// with over 8 holders, once backups come from an archive or a producer that leaves it off. See
+  /// journal/decisions/storage/sharding.md.
   uint64_t unsharded_block_count = 0;
   /// Accepts the removal of holders however few copies of old blocks remain. It is off because that can lose history.
-  /// Turn it on only to remove a holder whose copies cannot be restored. See journal/custody.md.
+  /// Turn it on only to remove a holder whose copies cannot be restored. See journal/decisions/ordering/custody.md.
   bool allows_copy_loss = false;
   /// It is part of the storage format, and so not a configuration key. Tests lower it to get old segments.
   uint64_t block_segment_height_count = BlockStore::default_segment_height_count;

@@ -12,7 +12,7 @@ constexpr uint64_t id_chunk_size = uint64_t{1} << 20;
 /// Limits a snapshot to about 170 MB/s, so that it leaves the disk and the caches to the block log.
 constexpr Duration chunk_interval = 4ms;
 /// While this many executed blocks are not durable, a chunk waits, but no longer than the maximum. A snapshot would
-/// otherwise take most of a saturated disk. See journal/admission.md.
+/// otherwise take most of a saturated disk. See journal/decisions/ordering/admission.md.
 constexpr Height undurable_block_count_min = 3;
 constexpr Duration chunk_wait_max = 2s;
 constexpr size_t retained_snapshot_count = 2;
@@ -50,7 +50,8 @@ SnapshotTaker::SnapshotTaker(Dependencies dependencies)
 }
 
 void SnapshotTaker::draw_interval() {
-  // Snapshots then write about as much as the block log. See journal/retention.md for the replay that this allows.
+  // Snapshots then write about as much as the block log. See journal/decisions/storage/retention.md for the replay that
+  // this allows.
   uint64_t interval = dependencies_.interval_transactions;
   const uint64_t record_count = dependencies_.pipeline.get_executor().get_account_count() + (id_bucket_size_ / 64);
   if (interval == 0) interval = std::max(derived_interval_min, record_count * 2 / 5);

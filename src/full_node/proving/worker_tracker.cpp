@@ -175,7 +175,8 @@ Duration WorkerTracker::estimate_excess_delay(uint32_t worker_index, Duration du
 }
 
 // If most workers are slower than the profile, their queue times expire before their queues do. Slowdowns lag behind
-// the queues, so ranking by them would give all work to one worker after the other. See journal/one-machine.md.
+// the queues, so ranking by them would give all work to one worker after the other. See
+// journal/measurements/one-machine.md.
 Duration WorkerTracker::estimate_start_delay(uint32_t worker_index, Duration duration) const {
   const Duration delay = estimate_queue_time(worker_index) + estimate_excess_delay(worker_index, duration);
   const double weight = std::min(median_slowdown_ - contended_slowdown_min, 1.0);

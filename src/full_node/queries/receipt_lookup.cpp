@@ -7,7 +7,7 @@ namespace proofledger {
 namespace {
 
 constexpr size_t request_count_max = 262144;
-/// Each HTTP request is a batch of its own. See journal/access-control.md.
+/// Each HTTP request is a batch of its own. See journal/decisions/clients/access-control.md.
 constexpr size_t running_request_count_min = 64;
 constexpr size_t batch_size_max = 1024;
 /// How long a batch waits for blocks that are final but not yet indexed.

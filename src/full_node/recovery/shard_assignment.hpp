@@ -6,7 +6,7 @@
 namespace proofledger {
 
 /// Assigns old blocks to the holders of one membership. A shard is a range of whole segments, and has its own ranking
-/// of all holders; the first get_copy_count() are assigned to it. See journal/sharding.md.
+/// of all holders; the first get_copy_count() are assigned to it. See journal/decisions/storage/sharding.md.
 class ShardAssignment {
  public:
   struct Shard {

@@ -4,8 +4,9 @@
 
 namespace proofledger {
 
-/// The rules of execution of one block. docs/ledger.md lists the differences. The rules are defined for any sequence of
-/// versions, so a leader gains nothing by ordering a block under an old one, except that some transactions are skipped.
+/// The rules of execution of one block. docs/internals/ledger.md lists the differences. The rules are defined for any
+/// sequence of versions, so a leader gains nothing by ordering a block under an old one, except that some transactions
+/// are skipped.
 enum class RulesVersion : uint8_t { version_1, version_2, version_3 };
 constexpr RulesVersion get_last_enumerator(RulesVersion) {
   return RulesVersion::version_3;

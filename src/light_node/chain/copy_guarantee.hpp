@@ -1,5 +1,5 @@
 // The copies of a final block that remain if the tolerated number of its signers lie. They are no part of
-// validate_membership(), so every stored genesis and hand-over stays valid. See journal/custody.md.
+// validate_membership(), so every stored genesis and hand-over stays valid. See journal/decisions/ordering/custody.md.
 #pragma once
 
 #include "chain/membership.hpp"

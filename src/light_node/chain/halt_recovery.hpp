@@ -1,7 +1,7 @@
 #pragma once
 
 // The way out of a halt in which too many validators abstain: governance replaces the voting records that they have
-// lost. docs/halt-recovery.md has the procedure and its assumptions.
+// lost. docs/operate/halt-recovery.md has the procedure and its assumptions.
 //
 // A recovery names processes, not validators. A process without a record signs nothing, so all that it has forgotten
 // precedes its start, and an upper bound on that stays true however late it arrives. Any later process has another id.

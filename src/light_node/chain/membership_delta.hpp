@@ -59,7 +59,7 @@ inline constexpr size_t new_voting_key_count_max = 64;
 Result<Membership> apply_membership_delta(const Membership& membership, const MembershipDelta& delta);
 
 /// Returns true if `next` has a new Ed25519 key whose order is not prime. Under rules version 1, such a change applied
-/// or was skipped depending on the provers' version of libsodium. See journal/rules-version-2.md.
+/// or was skipped depending on the provers' version of libsodium. See journal/decisions/ledger/rules-version-2.md.
 bool adds_mixed_order_key(const Membership& current, const Membership& next);
 
 /// Checks only the delta's form. For a delta whose result a final header has already bound.

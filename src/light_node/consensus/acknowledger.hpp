@@ -3,7 +3,7 @@
 // Only validators' records would protect a block between its finality certificate and the holders' sync of it, and
 // those records may be rolled back. So each holder applies the voting rules to every proposal too, while the validators
 // vote, and acknowledges it once its own record is durable. A collector uses no certificate without enough
-// acknowledgements. See journal/unreleased-final-blocks.md.
+// acknowledgements. See journal/bugs/consensus/unreleased-final-blocks.md.
 
 #include "consensus/follower.hpp"
 

@@ -112,7 +112,8 @@ bool Leader::needs_empty_proposal() const {
 }
 
 // Each certificate triggers the next proposal, so two proposals that leave close together stay so, and a block that
-// just misses them waits almost a whole round. Spacing them nearly evenly shortens that wait; see journal/consensus.md.
+// just misses them waits almost a whole round. Spacing them nearly evenly shortens that wait; see
+// journal/decisions/consensus/consensus.md.
 Duration Leader::get_proposal_interval(bool has_open_proposal) const {
   const Duration spacing = has_open_proposal ? round_duration_ * 9 / 10 / int{pipeline_depth} : Duration{};
   return std::max(dependencies_.context.settings.proposal_interval_min, spacing);

@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages of Channel::consensus. docs/consensus.md says who sends which to whom.
+// The messages of Channel::consensus. docs/internals/consensus.md says who sends which to whom.
 
 #include <optional>
 #include <variant>

@@ -26,17 +26,19 @@ struct ConsensusSettings {
   /// The share of a relay's uplink that proofs may take; all nodes must agree. It paces proposals with large proofs.
   uint32_t relay_uplink_kbit_s = 4200;
   /// 1 makes both upstreams of this validator push every proposal. It saves one fetch when an upstream goes silent, and
-  /// is off because it doubles the traffic. Turn it on where links are fast and unmetered; see journal/fan-out.md.
+  /// is off because it doubles the traffic. Turn it on where links are fast and unmetered; see
+  /// journal/decisions/network/fan-out.md.
   uint32_t redundant_push = 0;
   /// 1 connects validators directly to producers although the membership has relays; all nodes must agree. It saves two
   /// hops a round, and is off because a producer's traffic then grows with the validator count. Turn it on for a few
-  /// hundred validators or fewer; see journal/fan-out.md.
+  /// hundred validators or fewer; see journal/decisions/network/fan-out.md.
   uint32_t direct_fan_out = 0;
   /// Hybrid fan-out: spare connections of each producer for validators whose votes come too late through relays. Each
   /// takes about 0.3 Mbit/s at peak. With 0, a producer offers none and a validator asks for none.
   uint32_t direct_validator_count_max = 32;
   /// Proposals that a leader has in flight: 1 or 2. 1 halves the validators' CPU time and traffic, and is off because
-  /// it adds about 100 ms to the slowest blocks. Choose it for weak or metered validators; see journal/fan-out.md.
+  /// it adds about 100 ms to the slowest blocks. Choose it for weak or metered validators; see
+  /// journal/decisions/network/fan-out.md.
   uint32_t open_proposal_count_max = 2;
   /// Most validators that a producer serves, besides those assigned to it, because their relays failed.
   uint32_t fallback_validator_count_max = 256;

@@ -33,7 +33,8 @@ struct VotingRecord {
   bool operator==(const VotingRecord&) const = default;
 };
 
-/// The file that holds a validator's VotingRecord; docs/consensus.md has its format. Blocking; one call at a time.
+/// The file that holds a validator's VotingRecord; docs/internals/consensus.md has its format. Blocking; one call at a
+/// time.
 class VotingRecordFile {
  public:
   /// Fails if the file belongs to another chain or validator, or has an unknown format version. Without

@@ -1,6 +1,6 @@
 #pragma once
 
-// The frames inside a TLS connection, and which of them a peer may send; see docs/network.md.
+// The frames inside a TLS connection, and which of them a peer may send; see docs/internals/network.md.
 
 #include "chain/chain_context.hpp"
 #include "runtime/transport.hpp"

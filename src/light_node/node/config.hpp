@@ -1,6 +1,6 @@
 #pragma once
 
-// A node's TOML configuration file; docs/configuration.md lists its keys.
+// A node's TOML configuration file; docs/reference/configuration.md lists its keys.
 
 #include <concepts>
 #include <filesystem>
@@ -33,7 +33,7 @@ struct NodeConfig {
   /// Producers only.
   std::filesystem::path genesis_accounts_file;
   std::string http_address;
-  /// Producers only, and empty if the file does not set them. See docs/access-control.md.
+  /// Producers only, and empty if the file does not set them. See docs/operate/access-control.md.
   std::filesystem::path token_registry_file;
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;

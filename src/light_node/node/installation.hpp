@@ -1,6 +1,6 @@
 #pragma once
 
-// Copies a node's files to the paths that the systemd units expect; see docs/install.md.
+// Copies a node's files to the paths that the systemd units expect; see docs/operate/install.md.
 
 #include "crypto/ed25519.hpp"
 #include "crypto/hash.hpp"

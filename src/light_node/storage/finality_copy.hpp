@@ -1,7 +1,7 @@
 #pragma once
 
 // A holder's second copy of its newest finality certificate. It is stored with the blocks, so that they are known to be
-// final even if the header store is lost. See docs/storage.md.
+// final even if the header store is lost. See docs/internals/storage.md.
 
 #include <mutex>
 

@@ -169,7 +169,7 @@ uint64_t RecordLog::append_record(ByteSpan payload) {
 }
 
 // Logs grow by up to 150 MB/s and are rarely read. Recycling their pages is four times cheaper than taking new ones in
-// a virtual machine, and leaves the cache to the index. See journal/data-path.md.
+// a virtual machine, and leaves the cache to the index. See journal/decisions/ordering/data-path.md.
 void RecordLog::sync() {
   constexpr uint64_t cached_size_min = uint64_t{64} << 20;
   constexpr uint64_t eviction_size = uint64_t{4} << 20;

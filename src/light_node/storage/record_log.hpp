@@ -2,7 +2,7 @@
 
 // A file of checksummed records, in frames of 128 bytes. Frame 0 is the file header. The first byte of every other
 // frame is a tag that says whether a record starts there, and never holds payload. A scan that resumes after corruption
-// tests only the tags, so a payload that imitates a record is never taken for one. See docs/storage.md.
+// tests only the tags, so a payload that imitates a record is never taken for one. See docs/internals/storage.md.
 
 #include <optional>
 

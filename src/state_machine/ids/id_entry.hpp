@@ -1,6 +1,6 @@
 #pragma once
 
-// The entries of an account's id trie, and the trie's hashes. docs/formats.md specifies both.
+// The entries of an account's id trie, and the trie's hashes. docs/reference/formats.md specifies both.
 
 #include "crypto/hash.hpp"
 

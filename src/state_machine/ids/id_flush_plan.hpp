@@ -14,7 +14,7 @@ struct IdFlushLimits {
 };
 
 /// Selects the buckets that a flush writes to a new page: those whose buffers are largest relative to their pages, and
-/// those in page files that are removed, mostly unused or too numerous. See journal/id-store.md.
+/// those in page files that are removed, mostly unused or too numerous. See journal/decisions/storage/id-store.md.
 class IdFlushPlan {
  public:
   /// Visits every bucket, and reads no page. Blocking.

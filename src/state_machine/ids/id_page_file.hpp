@@ -1,7 +1,7 @@
 #pragma once
 
 // A page file is a sequence of pages, and is written once. A page is its entries and a checksum, which binds the
-// file's number and the offset. Only a snapshot tells where the pages are. See docs/storage.md.
+// file's number and the offset. Only a snapshot tells where the pages are. See docs/internals/storage.md.
 
 #include <atomic>
 #include <optional>

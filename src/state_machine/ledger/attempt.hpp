@@ -1,6 +1,6 @@
 #pragma once
 
-// The attempts that a transaction reads and uses. docs/ledger.md has the rules.
+// The attempts that a transaction reads and uses. docs/internals/ledger.md has the rules.
 
 #include <functional>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The limits on how fast nonce trees grow. See journal/nonce-tree.md.
+// The limits on how fast nonce trees grow. See journal/decisions/ledger/nonce-tree.md.
 
 #include <bit>
 

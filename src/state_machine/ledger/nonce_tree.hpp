@@ -1,7 +1,8 @@
 #pragma once
 
 // The used nonces of an account with many gaps: a path-compressed binary Merkle trie whose leaves are bitmap pages and
-// fully used blocks. Each set has exactly one trie. docs/ledger.md defines the nodes, their hashes and the encoding.
+// fully used blocks. Each set has exactly one trie. docs/internals/ledger.md defines the nodes, their hashes and the
+// encoding.
 
 #include <functional>
 #include <memory>

@@ -1,7 +1,7 @@
 #pragma once
 
 // A lossless, canonical encoding of a list of transactions that omits repeated keys and the leading zeros of integers.
-// Holders exchange and store it; hashes and signatures cover the ordinary encoding. See docs/storage.md.
+// Holders exchange and store it; hashes and signatures cover the ordinary encoding. See docs/internals/storage.md.
 
 #include "ledger/transaction.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The ids that wallets derive from idempotency keys. docs/formats.md has the derivation.
+// The ids that wallets derive from idempotency keys. docs/reference/formats.md has the derivation.
 
 #include "chain/outcome.hpp"
 #include "ids/id_entry.hpp"

@@ -12,7 +12,8 @@ namespace proofledger {
 /// an account's oldest version is its finalized one. Finalizing a block frees its versions, and executes nothing.
 ///
 /// Only the oldest version has its own nonce set, because a copy in each would let a sender multiply the memory of its
-/// nonce tree. Finalization advances that set and moves it to the next version. See journal/throughput-ceiling.md.
+/// nonce tree. Finalization advances that set and moves it to the next version. See
+/// journal/decisions/ordering/throughput-ceiling.md.
 class VersionLog {
  public:
   /// What belongs to no account.

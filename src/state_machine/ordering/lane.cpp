@@ -4,7 +4,8 @@ namespace proofledger {
 namespace {
 
 /// A lane waits for two intervals after this many transactions in one wait, which is 25,600 a second by default. Each
-/// batch costs every holder a signature check, a packet and three thread wake-ups. See journal/data-path.md.
+/// batch costs every holder a signature check, a packet and three thread wake-ups. See
+/// journal/decisions/ordering/data-path.md.
 constexpr uint64_t busy_transaction_count_min = 128;
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-// The JSON forms of a report; docs/benchmark.md describes their fields.
+// The JSON forms of a report; docs/operate/benchmark.md describes their fields.
 
 #include <boost/json/object.hpp>
 

@@ -29,8 +29,8 @@ struct TraceRow {
   bool operator==(const TraceRow&) const = default;
 };
 
-/// Reads and validates a whole trace; docs/benchmark.md has the format. Senders must be below `wallet_count`. An error
-/// names the line.
+/// Reads and validates a whole trace; docs/operate/benchmark.md has the format. Senders must be below `wallet_count`.
+/// An error names the line.
 Result<std::vector<TraceRow>> read_trace_file(const std::filesystem::path& path, uint32_t wallet_count);
 
 /// Where the transfer of a row is in the ledger.

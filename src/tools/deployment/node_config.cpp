@@ -117,7 +117,8 @@ std::string format_node_config(const Cluster& cluster, const NodePlan& node) {
   std::map<std::string, std::string> settings = cluster.settings;
   settings.emplace("ingress.verifier_thread_count", std::to_string(node.worker_thread_count));
   settings.emplace("prover.thread_count", std::to_string(node.worker_thread_count));
-  // A proposal costs each validator 3 ms of CPU, which the provers of its host then lack (journal/one-machine.md).
+  // A proposal costs each validator 3 ms of CPU, which the provers of its host then lack
+  // (journal/measurements/one-machine.md).
   constexpr uint32_t shared_validator_count_min = 32;
   if (node.host.prover_count > 0 && node.host.validator_count >= shared_validator_count_min) {
     settings.emplace("consensus.proposal_interval_min_ms", "100");

@@ -61,7 +61,8 @@ void append_provers(const std::vector<HostPlan>& hosts, std::vector<NodePlan>& n
   uint32_t index = 0;
   for (const HostPlan* host : interleave_hosts(hosts, &HostPlan::prover_count)) {
     const bool is_shared = host->producer_count + host->archive_count + host->validator_count > 0;
-    // With fewer prover threads than cores, a shared host stays 15% idle despite a backlog (journal/one-machine.md).
+    // With fewer prover threads than cores, a shared host stays 15% idle despite a backlog
+    // (journal/measurements/one-machine.md).
     const uint32_t thread_count = get_host_core_count(*host) * (is_shared ? 3 : 2) / 2;
     nodes.push_back({.id = make_prover_id(index),
                      .host = *host,

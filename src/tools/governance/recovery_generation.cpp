@@ -10,7 +10,8 @@ namespace proofledger {
 namespace {
 
 // The terms of the default placeholder count. The last two grow with the age of the restored state, so that a second
-// restore of one backup also skips the accounts that were opened after the first. See journal/generations.md.
+// restore of one backup also skips the accounts that were opened after the first. See
+// journal/decisions/consensus/generations.md.
 constexpr uint64_t placeholder_count_min = uint64_t{1} << 16;
 constexpr uint64_t accounts_per_placeholder = 8;
 constexpr uint64_t milliseconds_per_placeholder = 100;

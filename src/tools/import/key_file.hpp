@@ -1,6 +1,6 @@
 #pragma once
 
-// The files of --keys. docs/import.md has their columns.
+// The files of --keys. docs/use/import.md has their columns.
 
 #include "csv/row_errors.hpp"
 #include "import/key_matches.hpp"

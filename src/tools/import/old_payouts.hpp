@@ -1,6 +1,6 @@
 #pragma once
 
-// Decodes the payout log of versions 0.1.0 to 0.2.1. journal/import-matching.md has its format.
+// Decodes the payout log of versions 0.1.0 to 0.2.1. journal/decisions/clients/import-matching.md has its format.
 
 #include "import/wallet_history.hpp"
 

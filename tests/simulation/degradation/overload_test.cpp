@@ -194,7 +194,8 @@ class OverloadScenario {
   HostList producers;
 };
 
-// These miss the goals in the first seconds; see journal/admission.md. The wider limits only rule out a collapse.
+// These miss the goals in the first seconds; see journal/decisions/ordering/admission.md. The wider limits only rule
+// out a collapse.
 constexpr OverloadLimits protocol_thread_limits{
     .goodput_percent_min = 60, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200};
 constexpr OverloadLimits uplink_limits{.goodput_percent_min = 70,

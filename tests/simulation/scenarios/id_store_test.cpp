@@ -226,7 +226,7 @@ TEST_F(PagedIdsTest, KeysOnUncachedPagesAreRefusedAboveTheRateOfTheStore) {
   };
   const uint64_t refusal_count = count_refusals();
   const uint64_t read_count = target.get_number("id_page_reads_total");
-  // 100,000 keys a second, which is over three times the rate in journal/id-store.md.
+  // 100,000 keys a second, which is over three times the rate in journal/decisions/storage/id-store.md.
   for (uint32_t index = 0; index < 10'000; ++index) {
     workload.submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
     if (index % 100 == 0) cluster.run_for(1ms);

@@ -1,4 +1,4 @@
-// Failures that other ledgers have had; docs/promises.md lists them.
+// Failures that other ledgers have had; docs/reference/promises.md lists them.
 
 #include "prover/messages.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"

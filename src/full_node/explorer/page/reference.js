@@ -1,4 +1,4 @@
-// Computes the 16 bytes that clients sign in place of a long text. docs/formats.md defines the hash.
+// Computes the 16 bytes that clients sign in place of a long text. docs/reference/formats.md defines the hash.
 
 const initialWords = [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a];
 const messagePermutation = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
