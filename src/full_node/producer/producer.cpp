@@ -103,9 +103,10 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   runtime.logger.info("loaded {} accounts at height {}; the last final header has height {}",
                       state->executor->get_account_count(), state->header.height,
                       (*header_store)->get_last_header().height);
-  return std::make_unique<ProducerNode>(runtime, chain, limit_intervals(runtime, options),
-                                        RecoveredState{std::move(epochs), std::move(*header_store),
-                                                       std::move(*block_store), std::move(*state), outcome_index});
+  return std::make_unique<ProducerNode>(
+      runtime, chain, limit_intervals(runtime, options),
+      ReplicaStores{std::move(epochs), std::move(*header_store), std::move(*block_store), outcome_index},
+      std::move(*state));
 }
 
 }  // namespace proofledger

@@ -8,6 +8,7 @@
 #include "execution/pipeline.hpp"
 #include "producer/block_clock.hpp"
 #include "producer/change_guard.hpp"
+#include "producer/epoch_end.hpp"
 #include "producer/generation_guard.hpp"
 #include "producer/settings.hpp"
 #include "producer/tail_limit.hpp"
@@ -35,15 +36,7 @@ struct ProducerContext {
 
   bool is_tip_executed() const { return pipeline.get_key(pipeline.get_executed_height()) == tree.get_tip(); }
 
-  /// Returns true if the executed tip ends the epoch. No block follows it until the next epoch has started.
-  bool is_epoch_ending() const {
-    const Height height = pipeline.get_executed_height();
-    return height > pipeline.get_finalized_height() && awaits_next_epoch(*pipeline.get_block(height).executed);
-  }
-
-  bool awaits_next_epoch(const ExecutedBlock& block) const {
-    return block.next_membership->membership.epoch > holder.get_epoch();
-  }
+  bool is_epoch_ending() const { return proofledger::is_epoch_ending(pipeline, holder.get_epoch()); }
 
   /// Returns how many more transactions the leader may order.
   uint64_t get_tail_capacity() const {

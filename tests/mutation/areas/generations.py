@@ -13,7 +13,7 @@ MUTATIONS = [
              "if (operation_ || !is_pending())", [LYING_LEADER]),
     Mutation("generation-forgotten-at-a-start", GUARD, "operation_(file_.read_value())", "operation_(std::nullopt)",
              [make_scenario("GenerationScenarioTest.PowerLossOfAllHoldersAfterTheRecoveryKeepsTheInterval")]),
-    Mutation("generation-not-sent-on-connect", "src/full_node/producer/ordering_service.cpp",
+    Mutation("generation-not-sent-on-connect", "src/full_node/producer/sequencer.cpp",
              "generation_guard_.send_pending_start(peer_index);", "",
              [make_scenario("GenerationScenarioTest.HolderThatMissedTheRecoveryGetsTheStartFromItsPeers")]),
     Mutation("recovery-precedes-its-generation", "src/tools/governance/recovery_client.cpp",

@@ -56,7 +56,7 @@ MUTATIONS = [
     Mutation("id-failed-state-is-replaced", "src/full_node/recovery/snapshot_sync.cpp",
              "if (has_failed_state) return", "if (false) return",
              [make_scenario("ScrubbedIdsTest.IdleHolderFindsCorruptPages")]),
-    Mutation("id-prefetch-before-execution", "src/full_node/producer/producer_node.cpp",
+    Mutation("id-prefetch-before-execution", "src/full_node/producer/replica.cpp",
              "!pipeline_.prefetch_ids(", "false && !pipeline_.prefetch_ids(",
              [make_scenario("PagedIdsTest.BlockWithACorruptPageIsNotExecuted")]),
 ]

@@ -1,40 +1,33 @@
 #pragma once
 
-#include "availability/block_fetcher.hpp"
-#include "availability/block_server.hpp"
-#include "availability/freshness_monitor.hpp"
 #include "ordering/lane.hpp"
 #include "producer/admission_window.hpp"
+#include "producer/holder.hpp"
 #include "producer/leader_monitor.hpp"
 #include "producer/leader_role.hpp"
+#include "producer/query_service.hpp"
 #include "producer/stage_timer.hpp"
 
 namespace proofledger {
 
-/// The replicated order of transactions: lanes, the leader's blocks, their data on disk, and custody certificates.
-/// It decides which chain the producer executes. It serves Channel::ordering and Channel::bulk.
-class OrderingService {
+/// The order of transactions: the lanes, and the leader's blocks. It selects the chain that the Replica executes, and
+/// the height up to which the Holder attests it. It serves Channel::bulk.
+class Sequencer final : public SubmissionSink {
  public:
   struct Dependencies {
     const HolderContext& context;
     const ProducerSettings& settings;
-    BlockStore& block_store;
-    const Pipeline& pipeline;
+    Replica& replica;
+    Holder& holder;
     std::filesystem::path evidence_directory;
-    HeaderStore& header_store;
-    /// The height of the last header in the header store.
-    Height final_height = 0;
     StageTimer& stage_timer;
     Duration leader_timeout;
     ChangeGuard::DeltaPredicate removes_needed_copies;
     /// Has the files of RecoveryFence and GenerationGuard.
     std::filesystem::path consensus_directory;
-    // See RecoveryFence for these.
-    const EpochSource& epochs;
-    std::function<bool()> may_hold_submissions;
   };
 
-  explicit OrderingService(const Dependencies& dependencies);
+  explicit Sequencer(const Dependencies& dependencies);
 
   /// Must follow the change of the holder's context. Nothing is ordered until the next start_view().
   void start_epoch(const ChainContext& previous);
@@ -59,62 +52,52 @@ class OrderingService {
   std::vector<uint32_t> list_withholders() const {
     return monitor_ ? monitor_->list_withholders() : std::vector<uint32_t>();
   }
-  /// Fetches the missing blocks of certified forks. The chain must end with all blocks known to be final.
-  void restore_forks();
   /// Adds the fields about the chain to `status`, and sends it.
   void broadcast_status(HolderStatus status);
 
   void handle_executed(const OrderedBlock& block);
   void handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks);
-  void handle_finalized(const OrderedBlock& block);
+  void handle_finalized(const OrderedBlock& block) { pool_.mark_finalized(block); }
   /// Forgets the batches of `dropped_blocks` and of the pool, which the blocks that a snapshot skips may have ordered.
   void forget_batches(const std::vector<OrderedBlockPtr>& dropped_blocks);
-  /// Starts an empty chain at the pipeline's new finalized block, and selects the head or tail of the view again.
+  /// Selects the head or tail of the view again, after the Replica has replaced its state.
   void reset_chain();
 
   void handle_connect(uint32_t peer_index);
   /// Sends the attestations, certified forks and pending generation that a holder ignored while it was in an earlier
   /// epoch.
   void resend_custody(uint32_t peer_index);
-  Status handle_ordering_message(uint32_t sender_index, ByteSpan message);
+  Status handle_status(uint32_t sender_index, HolderStatus status);
+  Status handle_block_order(uint32_t sender_index, BlockOrder order);
 
   void update_tail_limit();
   /// The blocks up to `proven_height` have a proof and custody.
   void update_window(Height proven_height);
-  size_t get_lane_capacity() const;
-  size_t get_window_capacity(bool is_light) const;
-  uint64_t get_window_size() const { return window_.get_size(); }
+  size_t get_lane_capacity() const override;
+  size_t get_window_capacity(bool is_light) const override;
+  bool removes_needed_copies(const MembershipDelta& delta) const override { return removes_needed_copies_(delta); }
+  void append_to_lane(std::vector<Transaction> transactions) override;
   /// Returns the last block that the leader of the current view, this producer or another, is known to have ordered.
   std::optional<BlockKey> find_head() const { return is_leading() ? tree_.get_tip() : find_leader_head(); }
   /// Returns true once this producer leads the view and has selected its tail.
   bool is_leading() const { return leader_ && leader_->has_selected_tail(); }
-  size_t get_pooled_transaction_count() const { return pool_.get_transaction_count(); }
+  void add_status(NodeStatus& status) const;
 
   const std::optional<ActiveView>& get_view() const { return view_; }
   const ProducerContext& get_context() const { return context_; }
-  const EvidenceStore& get_evidence_store() const { return evidence_store_; }
-  BlockTree& get_tree() { return tree_; }
-  const BlockTree& get_tree() const { return tree_; }
-  ReleaseTracker& get_releases() { return releases_; }
-  const ReleaseTracker& get_releases() const { return releases_; }
-  FreshnessMonitor& get_freshness() { return freshness_; }
-  const FreshnessMonitor& get_freshness() const { return freshness_; }
   DelayMeter& get_delay_meter() { return delay_meter_; }
   RecoveryFence& get_fence() { return fence_; }
   const RecoveryFence& get_fence() const { return fence_; }
   GenerationGuard& get_generation_guard() { return generation_guard_; }
   const GenerationGuard& get_generation_guard() const { return generation_guard_; }
-  Lane& get_lane() { return lane_; }
   BatchExchange& get_exchange() { return exchange_; }
-  BlockFetcher& get_fetcher() { return fetcher_; }
-  BlockServer& get_server() { return server_; }
-  CustodyTracker& get_custody() { return custody_; }
-  const CustodyTracker& get_custody() const { return custody_; }
 
  private:
   /// Selects the chain that was on disk at the start. Returns false while its blocks are still being read.
   bool load_recovered_tail();
   bool is_fork_limit_exceeded();
+  /// See RecoveryFence.
+  bool may_hold_submissions() const { return replica_.get_catch_up_height().has_value(); }
   void handle_adopted_recovery();
   void handle_confirmed_recovery(bool is_missed);
   size_t get_lane_backlog() const;
@@ -127,10 +110,17 @@ class OrderingService {
   std::optional<Height> find_timely_height();
   /// Returns the height of the highest inherited block on the chain, or 0.
   Height find_inherited_tip_height() const;
-  Status handle_status(uint32_t sender_index, HolderStatus status);
-  Status handle_block_order(uint32_t sender_index, BlockOrder order);
 
-  const HolderContext& holder_;
+  const HolderContext& holder_context_;
+  Replica& replica_;
+  BlockTree& tree_ = replica_.get_tree();
+  BatchPool& pool_ = replica_.get_pool();
+  BlockWriter& writer_ = replica_.get_writer();
+  BlockFetcher& fetcher_ = replica_.get_fetcher();
+  Holder& holder_;
+  CustodyTracker& custody_ = holder_.get_custody();
+  StageTimer& stage_timer_;
+  ChangeGuard::DeltaPredicate removes_needed_copies_;
   /// Most transactions of this producer's lane that may wait to be ordered.
   size_t lane_backlog_max_;
   /// The blocks that were on disk at the start. The highest is followed until a leader announces its head.
@@ -138,25 +128,17 @@ class OrderingService {
   /// The blocks that were on disk at the start, or on the chain when this process missed a recovery. They may precede
   /// the latest recovery, so if there is one, their batches do not return to the pool.
   std::set<BlockKey> fenced_blocks_{recovered_blocks_};
-  std::function<bool()> may_hold_submissions_;
   RecoveryFence fence_;
-  BlockTree tree_;
-  BatchPool pool_;
   EvidenceStore evidence_store_;
-  BlockWriter writer_;
-  BlockFetcher fetcher_;
-  BlockServer server_;
   BatchExchange exchange_;
-  CustodyTracker custody_;
-  ReleaseTracker releases_;
-  FreshnessMonitor freshness_{holder_, custody_, releases_};
-  DelayMeter delay_meter_{holder_};
+  DelayMeter delay_meter_{holder_context_};
   Lane lane_;
   BlockClock clock_;
   ChangeGuard change_guard_;
   GenerationGuard generation_guard_;
   ProducerContext context_;
-  AdmissionWindow window_{holder_.chain->genesis.proof_profile, context_.settings.queue_delay_max, holder_.self_index};
+  AdmissionWindow window_{holder_context_.chain->genesis.proof_profile, context_.settings.queue_delay_max,
+                          holder_context_.self_index};
   uint64_t executed_transaction_count_ = 0;
 
   std::optional<ActiveView> view_;

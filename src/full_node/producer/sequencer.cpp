@@ -1,7 +1,4 @@
-#include "producer/ordering_service.hpp"
-
-#include "availability/certified_forks.hpp"
-#include "base/overloaded.hpp"
+#include "producer/sequencer.hpp"
 
 namespace proofledger {
 namespace {
@@ -9,8 +6,11 @@ namespace {
 /// A holder accepts this many times a lane's own limit from it, because it may execute later than the sender does.
 constexpr size_t pooled_backlog_factor = 4;
 
-std::set<BlockKey> list_stored_blocks(const BlockStore& store, Height final_height) {
-  const std::vector<BlockKey> keys = store.list_blocks(final_height + 1);
+std::vector<BlockKey> list_unfinalized_blocks(const ReplicaStores& stores) {
+  return stores.block_store->list_blocks(stores.header_store->get_last_header().height + 1);
+}
+
+std::set<BlockKey> make_key_set(const std::vector<BlockKey>& keys) {
   return {keys.begin(), keys.end()};
 }
 
@@ -24,41 +24,26 @@ std::optional<BlockKey> select_recovered_tip(std::set<BlockKey>& blocks, const B
   return blocks.empty() ? std::nullopt : std::optional(*blocks.rbegin());
 }
 
-std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Membership& next) {
-  std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < std::min(previous.producers.size(), next.producers.size()); ++index) {
-    if (previous.producers[index].identity_key != next.producers[index].identity_key) indexes.push_back(index);
-  }
-  return indexes;
-}
-
 }  // namespace
 
-OrderingService::OrderingService(const Dependencies& dependencies)
-    : holder_(dependencies.context),
-      lane_backlog_max_(std::clamp<size_t>(compute_tail_size_max(dependencies.settings) / holder_.peers.get_count(), 1,
-                                           block_transaction_count_max)),
-      recovered_blocks_(list_stored_blocks(dependencies.block_store, dependencies.final_height)),
-      may_hold_submissions_(dependencies.may_hold_submissions),
-      fence_({.context = holder_,
-              .epochs = dependencies.epochs,
+Sequencer::Sequencer(const Dependencies& dependencies)
+    : holder_context_(dependencies.context),
+      replica_(dependencies.replica),
+      holder_(dependencies.holder),
+      stage_timer_(dependencies.stage_timer),
+      removes_needed_copies_(dependencies.removes_needed_copies),
+      lane_backlog_max_(
+          std::clamp<size_t>(compute_tail_size_max(dependencies.settings) / holder_context_.peers.get_count(), 1,
+                             block_transaction_count_max)),
+      recovered_blocks_(make_key_set(list_unfinalized_blocks(replica_.get_stores()))),
+      fence_({.context = holder_context_,
+              .epochs = *replica_.get_stores().epochs,
               .path = dependencies.consensus_directory / "recovery",
-              .may_hold_submissions = may_hold_submissions_,
-              .on_adopted = std::bind_front(&OrderingService::handle_adopted_recovery, this),
-              .on_confirmed = std::bind_front(&OrderingService::handle_confirmed_recovery, this)}),
-      tree_(dependencies.pipeline.get_key(dependencies.pipeline.get_finalized_height())),
-      pool_(holder_.peers.get_count()),
-      evidence_store_(holder_.runtime, *holder_.chain, dependencies.evidence_directory),
-      writer_(holder_, dependencies.block_store, tree_),
-      fetcher_({.context = holder_,
-                .tree = tree_,
-                .pool = pool_,
-                .store = dependencies.block_store,
-                .writer = writer_,
-                .stored_height =
-                    recovered_blocks_.empty() ? dependencies.final_height : recovered_blocks_.rbegin()->height}),
-      server_(holder_, dependencies.block_store, tree_),
-      exchange_({.context = holder_,
+              .may_hold_submissions = std::bind_front(&Sequencer::may_hold_submissions, this),
+              .on_adopted = std::bind_front(&Sequencer::handle_adopted_recovery, this),
+              .on_confirmed = std::bind_front(&Sequencer::handle_confirmed_recovery, this)}),
+      evidence_store_(holder_context_.runtime, *holder_context_.chain, dependencies.evidence_directory),
+      exchange_({.context = holder_context_,
                  .pool = pool_,
                  .evidence_store = evidence_store_,
                  .fence = fence_,
@@ -68,56 +53,49 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                        fetcher_.handle_batches(manifest, batches);
                      },
                  .on_probe = std::bind_front(&DelayMeter::handle_probe, &delay_meter_)}),
-      custody_(holder_, tree_),
-      releases_(holder_, tree_, dependencies.header_store),
-      lane_(holder_.runtime, {.chain_id = holder_.chain->chain_id,
-                              .producer_index = holder_.self_index,
-                              .key = holder_.key,
-                              .batch_interval = dependencies.settings.batch_interval,
-                              .on_sealed =
-                                  [this, &timer = dependencies.stage_timer](BatchPtr batch) {
-                                    timer.record_sealed(*batch);
-                                    exchange_.publish_batch(std::move(batch));
-                                  }}),
-      clock_(holder_, tree_, dependencies.pipeline, custody_,
-             dependencies.block_store.list_blocks(dependencies.final_height + 1)),
-      change_guard_(holder_, tree_, pool_, custody_, dependencies.settings.allows_copy_loss,
+      lane_(holder_context_.runtime, {.chain_id = holder_context_.chain->chain_id,
+                                      .producer_index = holder_context_.self_index,
+                                      .key = holder_context_.key,
+                                      .batch_interval = dependencies.settings.batch_interval,
+                                      .on_sealed =
+                                          [this](BatchPtr batch) {
+                                            stage_timer_.record_sealed(*batch);
+                                            exchange_.publish_batch(std::move(batch));
+                                          }}),
+      clock_(holder_context_, tree_, replica_.get_pipeline(), custody_, list_unfinalized_blocks(replica_.get_stores())),
+      change_guard_(holder_context_, tree_, pool_, custody_, dependencies.settings.allows_copy_loss,
                     dependencies.removes_needed_copies),
-      generation_guard_({.context = holder_,
+      generation_guard_({.context = holder_context_,
                          .tree = tree_,
-                         .pipeline = dependencies.pipeline,
+                         .pipeline = replica_.get_pipeline(),
                          .custody = custody_,
                          .path = dependencies.consensus_directory / "generation",
-                         .find_locked_height = std::bind_front(&OrderingService::find_locked_height, this)}),
-      context_{holder_,           dependencies.settings,      tree_,  pool_,         writer_,      exchange_,
-               custody_,          dependencies.pipeline,      clock_, change_guard_, delay_meter_, fence_,
+                         .find_locked_height = std::bind_front(&Sequencer::find_locked_height, this)}),
+      context_{holder_context_,   dependencies.settings,      tree_,  pool_,         writer_,      exchange_,
+               custody_,          replica_.get_pipeline(),    clock_, change_guard_, delay_meter_, fence_,
                generation_guard_, dependencies.leader_timeout},
       announced_heads_(producer_count_max) {}
 
-void OrderingService::start_epoch(const ChainContext& previous) {
+void Sequencer::start_epoch(const ChainContext& previous) {
   view_.reset();
   inherited_tips_.clear();
   locked_blocks_.clear();
   writer_.get_fork_meter() = {};
   leader_.reset();
   monitor_.reset();
-  pool_.set_producer_count(holder_.peers.get_count());
+  pool_.set_producer_count(holder_context_.peers.get_count());
   exchange_.start_epoch(previous);
-  custody_.start_epoch();
-  const std::vector<uint32_t> replaced_indexes = list_replaced_holders(previous.membership, holder_.chain->membership);
-  releases_.start_epoch(replaced_indexes);
-  freshness_.start_epoch(replaced_indexes);
 }
 
-void OrderingService::start_view(const ActiveView& view) {
+void Sequencer::start_view(const ActiveView& view) {
   const bool has_view_failed = view_ && !inherited_tips_.empty();
   const bool follows_working_view = monitor_ && !has_view_failed;
   view_ = view;
   leader_.reset();
   monitor_.reset();
-  writer_.get_fork_meter().start_view(view.leader, (holder_.chain->leader_candidates.size() - 1) / 3);
+  writer_.get_fork_meter().start_view(view.leader, (holder_context_.chain->leader_candidates.size() - 1) / 3);
   fetcher_.set_leader(view.leader);
-  if (view.leader == holder_.self_index) {
+  if (view.leader == holder_context_.self_index) {
     leader_.emplace(context_, view, follows_working_view);
   } else {
     monitor_.emplace(context_, view);
@@ -125,12 +103,12 @@ void OrderingService::start_view(const ActiveView& view) {
   }
 }
 
-std::optional<BlockKey> OrderingService::find_leader_head() const {
+std::optional<BlockKey> Sequencer::find_leader_head() const {
   if (!monitor_ || announced_heads_[view_->leader].first != view_->view) return std::nullopt;
   return announced_heads_[view_->leader].second;
 }
 
-Height OrderingService::find_locked_height() const {
+Height Sequencer::find_locked_height() const {
   Height height = tree_.get_final_height();
   if (view_ && tree_.is_on_chain(get_block_key(view_->base))) height = std::max(height, view_->base.height);
   // After a restart of all holders, only the voting records have the custody certificate of a locked block.
@@ -140,16 +118,16 @@ Height OrderingService::find_locked_height() const {
   return height;
 }
 
-Height OrderingService::find_certified_height() const {
+Height Sequencer::find_certified_height() const {
   return std::max({custody_.get_available_height(), view_ ? view_->base.height : 0, find_locked_height(),
                    generation_guard_.get_kept_height()});
 }
 
-std::optional<Height> OrderingService::find_timely_height() {
+std::optional<Height> Sequencer::find_timely_height() {
   return clock_.find_acceptable_height(find_certified_height(), find_inherited_tip_height(), is_leading());
 }
 
-Height OrderingService::find_inherited_tip_height() const {
+Height Sequencer::find_inherited_tip_height() const {
   Height height = 0;
   for (const BlockKey& tip : inherited_tips_) {
     const Linkage linkage = tree_.find_linkage(tip);
@@ -158,16 +136,16 @@ Height OrderingService::find_inherited_tip_height() const {
   return height;
 }
 
-Height OrderingService::get_inherited_height() const {
+Height Sequencer::get_inherited_height() const {
   // A locked block has custody. The data of the blocks above may be withheld, so their proofs are not awaited.
   return std::min(find_inherited_tip_height(), std::max(tree_.get_durable_height(), custody_.get_available_height()));
 }
 
-bool OrderingService::is_fork_limit_exceeded() {
+bool Sequencer::is_fork_limit_exceeded() {
   return monitor_ && writer_.get_fork_meter().exceeds_size(tree_, context_.settings.abandoned_size_max);
 }
 
-bool OrderingService::load_recovered_tail() {
+bool Sequencer::load_recovered_tail() {
   const std::optional<BlockKey> tip = select_recovered_tip(recovered_blocks_, tree_);
   if (!tip || tip->height <= tree_.get_final_height()) return true;
   const Linkage linkage = tree_.select_tip(*tip);
@@ -181,7 +159,7 @@ bool OrderingService::load_recovered_tail() {
   return false;
 }
 
-void OrderingService::update_tip() {
+void Sequencer::update_tip() {
   if (leader_) {
     followed_head_ = {};
     if (!load_recovered_tail()) return;
@@ -215,7 +193,7 @@ void OrderingService::update_tip() {
   }
 }
 
-void OrderingService::update_data() {
+void Sequencer::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
   fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
   const std::optional<Height> timely_height = find_timely_height();
@@ -224,23 +202,17 @@ void OrderingService::update_data() {
   const Height accepted_height =
       std::min(change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height,
                generation_guard_.find_accepted_height());
-  custody_.set_attested_height_max(std::min(accepted_height, timely_height.value_or(0)));
-  custody_.update();
-  releases_.update_stored_height();
+  holder_.attest_blocks(std::min(accepted_height, timely_height.value_or(0)));
 }
 
-std::optional<std::string_view> OrderingService::find_leader_stall(std::optional<Height> unleased_height) {
+std::optional<std::string_view> Sequencer::find_leader_stall(std::optional<Height> unleased_height) {
   if (monitor_ && clock_.is_leader_backdating(view_->view)) return "its blocks have timestamps in the past";
   if (is_fork_limit_exceeded()) return "it abandons more data than it finalizes";
   return monitor_ ? monitor_->find_stall(find_leader_head(), unleased_height) : std::nullopt;
 }
 
-void OrderingService::restore_forks() {
-  fetcher_.set_fork_blocks(find_certified_forks(tree_, custody_).missing_blocks);
-}
-
-void OrderingService::broadcast_status(HolderStatus status) {
-  status.epoch = holder_.get_epoch();
+void Sequencer::broadcast_status(HolderStatus status) {
+  status.epoch = holder_context_.get_epoch();
   clock_.add_clock_reading(status);
   status.excess_delays_ms = delay_meter_.measure_excess_delays();
   status.view = view_ ? view_->view : 0;
@@ -249,18 +221,18 @@ void OrderingService::broadcast_status(HolderStatus status) {
   if (const auto* certificate = custody_.find_certificate(tree_.get_key(custody_.get_available_height()))) {
     status.custody = *certificate;
   }
-  holder_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(status));
-  holder_.peers.set_status(holder_.self_index, std::move(status));
+  holder_context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(status));
+  holder_context_.peers.set_status(holder_context_.self_index, std::move(status));
 }
 
-void OrderingService::handle_executed(const OrderedBlock& block) {
+void Sequencer::handle_executed(const OrderedBlock& block) {
   pool_.mark_executed(block);
   executed_transaction_count_ += block.weight;
   for (const auto& batch : block.batches)
     window_.record_executed_batch(batch.position.producer_index, batch.transaction_count);
 }
 
-void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks) {
+void Sequencer::handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks) {
   if (monitor_) monitor_->count_rollback();
   for (const OrderedBlockPtr& block : dropped_blocks) {
     pool_.mark_rolled_back(*block);
@@ -271,17 +243,17 @@ void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& droppe
 
 // The processes that sealed the other lanes may have ended before a restore, and this holder would forward their
 // batches long after the chain has resumed. Those that still run send them again.
-void OrderingService::handle_adopted_recovery() {
-  if (!may_hold_submissions_()) return;
-  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
-    if (index != holder_.self_index) pool_.remove_lane(index);
+void Sequencer::handle_adopted_recovery() {
+  if (!may_hold_submissions()) return;
+  for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) {
+    if (index != holder_context_.self_index) pool_.remove_lane(index);
   }
 }
 
-void OrderingService::handle_confirmed_recovery(bool is_missed) {
-  holder_.request_update();
+void Sequencer::handle_confirmed_recovery(bool is_missed) {
+  holder_context_.request_update();
   if (!is_missed) {
-    for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) exchange_.resend_to(index);
+    for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) exchange_.resend_to(index);
     return;
   }
   exchange_.drop_batches();
@@ -290,108 +262,67 @@ void OrderingService::handle_confirmed_recovery(bool is_missed) {
   }
 }
 
-void OrderingService::handle_finalized(const OrderedBlock& block) {
-  pool_.mark_finalized(block);
-  writer_.get_fork_meter().record_finalized(block);
-  tree_.advance_root(block.block->descriptor.height);
-}
-
-void OrderingService::forget_batches(const std::vector<OrderedBlockPtr>& dropped_blocks) {
+void Sequencer::forget_batches(const std::vector<OrderedBlockPtr>& dropped_blocks) {
   for (const OrderedBlockPtr& block : dropped_blocks) pool_.mark_rolled_back(*block);
-  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) pool_.remove_lane(index);
+  for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) pool_.remove_lane(index);
 }
 
-void OrderingService::reset_chain() {
-  tree_ = BlockTree(context_.pipeline.get_key(context_.pipeline.get_finalized_height()));
+void Sequencer::reset_chain() {
   followed_head_ = {};
   missing_manifest_.reset();
-  writer_.get_fork_meter() = {};
   if (view_) start_view(ActiveView(*view_));
 }
 
-void OrderingService::handle_connect(uint32_t peer_index) {
-  custody_.forget_attestations(peer_index);
-  releases_.forget_stored_height(peer_index);
-  holder_.peers.send(peer_index, Channel::ordering,
-                     encode_shared<OrderingMessage>(holder_.peers.get_status(holder_.self_index)));
+void Sequencer::handle_connect(uint32_t peer_index) {
+  holder_context_.peers.send(
+      peer_index, Channel::ordering,
+      encode_shared<OrderingMessage>(holder_context_.peers.get_status(holder_context_.self_index)));
   fence_.handle_connect(peer_index);
   resend_custody(peer_index);
   exchange_.resend_to(peer_index);
 }
 
-void OrderingService::resend_custody(uint32_t peer_index) {
+void Sequencer::resend_custody(uint32_t peer_index) {
   generation_guard_.send_pending_start(peer_index);
-  custody_.resend_attestations(peer_index);
-  for (const BlockKey& tip : find_certified_forks(tree_, custody_).tips) {
-    holder_.peers.send(peer_index, Channel::ordering, encode_shared<OrderingMessage>(*custody_.find_certificate(tip)));
-  }
+  holder_.resend_custody(peer_index);
 }
 
-Status OrderingService::handle_ordering_message(uint32_t sender_index, ByteSpan message) {
-  auto decoded = decode<OrderingMessage>(message);
-  PROOFLEDGER_RETURN_IF_ERROR(decoded);
-  holder_.peers.record_message(sender_index, is_routine_message(*decoded));
-  // A holder announces a new epoch on this channel before it signs anything in it.
-  const bool is_same_epoch = holder_.peers.get_status(sender_index).epoch == holder_.get_epoch();
-  Status status;
-  std::visit(
-      Overloaded{[&](HolderStatus& holder_status) { status = handle_status(sender_index, std::move(holder_status)); },
-                 [&](BlockOrder& order) { status = handle_block_order(sender_index, std::move(order)); },
-                 [&](ManifestRequest& request) { server_.handle_manifest_request(sender_index, request); },
-                 [&](ManifestResponse& response) { status = fetcher_.handle_manifests(std::move(response)); },
-                 [&](BlockRequest& request) { server_.handle_block_request(sender_index, std::move(request)); },
-                 [&](HeightProbe& probe) { freshness_.handle_probe(sender_index, probe); },
-                 [&](HeightReport& report) { status = freshness_.handle_report(sender_index, std::move(report)); },
-                 [&](ReleaseGrant& grant) { releases_.handle_grant(sender_index, grant); },
-                 [&](RecoveryStatus& recovery_status) { fence_.handle_status(sender_index, recovery_status); },
-                 [&](SignedRecovery& recovery) { fence_.handle_recovery(sender_index, std::move(recovery)); },
-                 [&](StartGeneration& operation) { generation_guard_.adopt_start(operation); },
-                 [&](BlockMissing& missing) { fetcher_.handle_missing(sender_index, missing.block); },
-                 [&](CustodyCertificate& certificate) {
-                   if (is_same_epoch) status = custody_.handle_certificate(certificate);
-                 },
-                 [&](AttestationList& list) {
-                   if (is_same_epoch) status = custody_.handle_attestations(sender_index, list);
-                 }},
-      *decoded);
-  return status;
-}
-
-Status OrderingService::handle_status(uint32_t sender_index, HolderStatus status) {
+Status Sequencer::handle_status(uint32_t sender_index, HolderStatus status) {
   if (status.history.stored_ranges.size() > stored_range_count_max) {
     return make_error("status_invalid", "holder status has {} stored ranges, expected at most {}",
                       status.history.stored_ranges.size(), stored_range_count_max);
   }
-  if (status.custody && status.epoch == holder_.get_epoch())
+  if (status.custody && status.epoch == holder_context_.get_epoch())
     PROOFLEDGER_RETURN_IF_ERROR(custody_.handle_certificate(*status.custody));
   if (status.head) announced_heads_[sender_index] = {status.view, *status.head};
-  if (status.head || status.view != holder_.peers.get_status(sender_index).view) holder_.request_update();
-  holder_.peers.set_status(sender_index, std::move(status));
+  if (status.head || status.view != holder_context_.peers.get_status(sender_index).view)
+    holder_context_.request_update();
+  holder_context_.peers.set_status(sender_index, std::move(status));
   return {};
 }
 
-Status OrderingService::handle_block_order(uint32_t sender_index, BlockOrder order) {
+Status Sequencer::handle_block_order(uint32_t sender_index, BlockOrder order) {
   PROOFLEDGER_RETURN_IF_ERROR(validate_manifest(order.manifest));
   // The order can overtake the view certificate. Its manifest is then fetched when the view starts here.
   announced_heads_[sender_index] = {order.view, order.manifest.compute_key()};
   if (!view_ || order.view != view_->view || sender_index != view_->leader) return {};
   tree_.add_manifest(std::move(order.manifest));
-  holder_.request_update();
+  holder_context_.request_update();
   return {};
 }
 
-void OrderingService::update_tail_limit() {
-  std::vector<uint32_t> thread_counts = holder_.chain->leader_candidates;
+void Sequencer::update_tail_limit() {
+  std::vector<uint32_t> thread_counts = holder_context_.chain->leader_candidates;
   std::ranges::transform(thread_counts, thread_counts.begin(),
-                         [&](uint32_t index) { return holder_.peers.get_status(index).prover_thread_count; });
+                         [&](uint32_t index) { return holder_context_.peers.get_status(index).prover_thread_count; });
   context_.tail_size_max =
-      compute_tail_size_max(context_.settings, holder_.chain->genesis.proof_profile, std::move(thread_counts));
+      compute_tail_size_max(context_.settings, holder_context_.chain->genesis.proof_profile, std::move(thread_counts));
 }
 
-void OrderingService::update_window(Height proven_height) {
+void Sequencer::update_window(Height proven_height) {
   const Pipeline& pipeline = context_.pipeline;
-  const Height released_height =
-      std::clamp(releases_.get_released_height(), pipeline.get_finalized_height(), pipeline.get_executed_height());
+  const Height released_height = std::clamp(holder_.get_releases().get_released_height(),
+                                            pipeline.get_finalized_height(), pipeline.get_executed_height());
   // Votes and grants take the same time for any number of transactions. Released blocks that are not finalized here are
   // a backlog.
   const uint64_t voting_count = pipeline.count_transactions(std::max(proven_height, released_height)) -
@@ -403,25 +334,43 @@ void OrderingService::update_window(Height proven_height) {
                                  .appended_count = lane_.get_appended_count(),
                                  .lane_pooled_count = get_lane_backlog(),
                                  .pooled_count = pooled_count,
-                                 .lane_count = holder_.peers.get_count()};
-  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
-    sample.prover_thread_count += holder_.peers.get_status(index).prover_thread_count;
+                                 .lane_count = holder_context_.peers.get_count()};
+  for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) {
+    sample.prover_thread_count += holder_context_.peers.get_status(index).prover_thread_count;
   }
-  window_.add_sample(holder_.get_time(), sample);
+  window_.add_sample(holder_context_.get_time(), sample);
 }
 
-size_t OrderingService::get_lane_backlog() const {
-  return pool_.get_transaction_count(holder_.self_index) + lane_.get_unsealed_count();
+size_t Sequencer::get_lane_backlog() const {
+  return pool_.get_transaction_count(holder_context_.self_index) + lane_.get_unsealed_count();
 }
 
-size_t OrderingService::get_window_capacity(bool is_light) const {
+size_t Sequencer::get_window_capacity(bool is_light) const {
   const uint64_t limit = window_.get_appended_limit(is_light);
   return limit - std::min(limit, lane_.get_appended_count());
 }
 
-size_t OrderingService::get_lane_capacity() const {
+size_t Sequencer::get_lane_capacity() const {
   const uint64_t limit = std::min<uint64_t>(lane_backlog_max_, context_.get_tail_capacity());
   return limit - std::min<uint64_t>(limit, get_lane_backlog());
+}
+
+void Sequencer::append_to_lane(std::vector<Transaction> transactions) {
+  stage_timer_.record_admitted(transactions.size());
+  lane_.append(transactions);
+}
+
+void Sequencer::add_status(NodeStatus& status) const {
+  status.numbers["unproven_transfers_max"] = context_.tail_size_max;
+  status.numbers["admission_window_transfers"] = window_.get_size();
+  status.numbers["unordered_transfers"] = pool_.get_transaction_count();
+  status.numbers["generation_pending"] = generation_guard_.is_pending();
+  std::vector<NodeId>& faulty_producers = status.node_lists["faulty_producers"];
+  for (const auto& [index, evidence] : evidence_store_.get_evidence()) {
+    if (std::ranges::count(faulty_producers, make_producer_id(index)) == 0)
+      faulty_producers.push_back(make_producer_id(index));
+  }
+  status.numbers["faulty_producer_count"] = faulty_producers.size();
 }
 
 }  // namespace proofledger

@@ -1,0 +1,117 @@
+#include "producer/producer_node.hpp"
+
+namespace proofledger {
+
+void ProducerNode::on_epoch_started(std::shared_ptr<const ChainContext> chain) {
+  const std::shared_ptr<const ChainContext> previous = std::exchange(context_.chain, std::move(chain));
+  peers_.set_count(context_.chain->get_member_count(NodeRole::producer));
+  verifier_.start_epoch(context_.chain);
+  ordered_height_ = certified_height_ = context_.chain->base_header.height;
+  proposed_height_.reset();
+  is_leading_ = false;
+  sequencer_.start_epoch(*previous);
+  holder_.start_epoch(*previous);
+  proving_.start_epoch();
+  recovery_.start_epoch();
+  broadcast_status();
+  connect_peers();
+  request_update();
+}
+
+void ProducerNode::on_view_started(const ActiveView& view) {
+  ordered_height_ = certified_height_ = view.base.height;
+  proposed_height_.reset();
+  is_leading_ = false;
+  sequencer_.start_view(view);
+  proving_.start_view(view.view, view.leader);
+  broadcast_status();
+  request_update();
+}
+
+void ProducerNode::on_block_certified(const Vote& vote) {
+  certified_height_ = get_commit_tip(vote).height;
+  ordered_height_ = vote.tip.height;
+  request_update();
+}
+
+void ProducerNode::on_proposal_sent(const Vote& vote) {
+  proving_.get_extensions().add_order_height(vote.tip.height);
+  if (!std::exchange(proposed_height_, vote.justify_tip.height)) request_update();
+}
+
+void ProducerNode::set_inherited_tips(std::vector<BlockKey> tips) {
+  sequencer_.set_inherited_tips(std::move(tips));
+  request_update();
+}
+
+void ProducerNode::set_locked_blocks(std::vector<BlockKey> blocks) {
+  sequencer_.set_locked_blocks(std::move(blocks));
+  request_update();
+}
+
+bool ProducerNode::is_selecting_tail() const {
+  return sequencer_.get_leader() && sequencer_.get_leader()->is_awaiting_reports();
+}
+
+bool ProducerNode::is_proving_inherited_blocks() const {
+  // A leader starts no lease or merge before it has selected its tail.
+  if (proposed_height_ && !is_leading_) return true;
+  Height height = sequencer_.get_inherited_height();
+  // A faulty leader can order blocks above the last one of the epoch.
+  if (sequencer_.get_context().is_epoch_ending()) height = std::min(height, pipeline_.get_executed_height());
+  return height != 0 && (std::min(proving_.get_proven_height(), pipeline_.get_committed_height()) < height ||
+                         proving_.get_extensions().is_merging());
+}
+
+void ProducerNode::on_challenge_joined() {
+  holder_.handle_joined_challenge();
+  request_update();
+}
+
+uint64_t ProducerNode::adopt_generation_start(const StartGeneration& operation) {
+  sequencer_.get_generation_guard().adopt_start(operation);
+  return sequencer_.get_generation_guard().get_durable_number();
+}
+
+HolderInventory ProducerNode::collect_inventory(Height final_height) {
+  replica_.finish_running_block();
+  // The recovery may drop the tail, with the accounts that it opens.
+  const Height height = pipeline_.get_finalized_height();
+  const bool has_tail = pipeline_.get_executed_height() > height;
+  return {.account_count = has_tail ? pipeline_.get_block(height + 1).executed->results.initial_account_count
+                                    : pipeline_.get_executor().get_account_count(),
+          .finalized_generation = pipeline_.get_executor().get_finalized_registry().get_generation(),
+          .pending_start = sequencer_.get_generation_guard().find_pending_start(),
+          .stored_blocks = block_scanner_.list_stored_blocks(final_height)};
+}
+
+void ProducerNode::on_finalized(const FinalityProof& proof) {
+  replica_.get_final_headers().handle_finalized(proof);
+  holder_.get_releases().handle_finalized(proof);
+  request_update();
+}
+
+void ProducerNode::on_challenge_covered(Height height) {
+  replica_.set_catch_up_height(height);
+  request_update();
+}
+
+std::optional<ChainExtension> ProducerNode::find_extension(const BlockReference& parent,
+                                                           const std::optional<BlockKey>& order_tip) {
+  // Before the tail is selected, the chain may be a fork that conflicts with the validators' locks.
+  if (!is_leading_) return std::nullopt;
+  return proving_.find_extension(parent, order_tip);
+}
+
+std::vector<BlockDescriptor> ProducerNode::list_ordered_blocks(const BlockKey& parent, Height height_min) const {
+  if (!is_leading_) return {};
+  return sequencer_.get_leader()->list_ordered_blocks(parent, height_min,
+                                                      {proving_.get_proven_height(), ordered_height_});
+}
+
+void ProducerNode::cut_block() {
+  if (is_leading_ && pipeline_.has_state() && replica_.has_all_final_blocks() && sequencer_.get_leader()->cut_block())
+    request_update();
+}
+
+}  // namespace proofledger

@@ -1,0 +1,61 @@
+#include "producer/storage_service.hpp"
+
+#include "producer/state_loader.hpp"
+
+namespace proofledger {
+namespace {
+
+/// A node whose last final header is farther below the highest certified block is still fetching headers.
+constexpr Height header_lag_max = 512;
+
+}  // namespace
+
+StorageService::StorageService(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      snapshots_({.runtime = context_.runtime,
+                  .pipeline = replica_.get_pipeline(),
+                  .header_store = *stores_.header_store,
+                  .clients = clients_,
+                  .directory = get_snapshot_directory(dependencies_.options),
+                  .interval_transactions = settings_.snapshot_interval_transactions,
+                  .id_flush_limits = {uint64_t{settings_.id_buffer_mib} << 20},
+                  .holder_index = context_.self_index,
+                  .holder_count = context_.peers.get_count(),
+                  .get_durable_height = [this] { return replica_.get_tree().get_durable_height(); },
+                  .get_indexed_height = [this] { return stores_.outcome_index.get_indexed_height(); }}),
+      recovery_({.context = {.holder = context_,
+                             .host = *this,
+                             .epochs = *stores_.epochs,
+                             .pipeline = replica_.get_pipeline(),
+                             .header_store = *stores_.header_store,
+                             .block_store = *stores_.block_store,
+                             .outcome_index = stores_.outcome_index,
+                             .snapshot_directory = get_snapshot_directory(dependencies_.options),
+                             .genesis_accounts_path = dependencies_.options.genesis_accounts_path,
+                             .shards = {context_.chain->membership, settings_.block_segment_height_count}},
+                 .fetcher = replica_.get_fetcher(),
+                 .snapshot_sync_transactions_min = settings_.snapshot_sync_transactions_min,
+                 .scrub_interval = settings_.scrub_interval,
+                 .custody_check_interval = settings_.custody_check_interval,
+                 .retention = {settings_.retention_block_count, settings_.retention_archive_count,
+                               settings_.block_segment_height_count},
+                 .unsharded_block_count = settings_.unsharded_block_count}) {}
+
+void StorageService::handle_finalized(const CommittedBlockPtr& block) {
+  recovery_.handle_finalized(block);
+  if (!recovery_.is_syncing()) snapshots_.handle_finalized_block(block->header);
+}
+
+std::optional<Height> StorageService::find_final_height() const {
+  const Height final_height = replica_.get_final_height();
+  return final_height + header_lag_max >= get_certified_height() ? std::optional(final_height) : std::nullopt;
+}
+
+void StorageService::add_status(NodeStatus& status, bool is_ready) const {
+  recovery_.add_status(status);
+  status.is_ready = is_ready && has_history();
+  status.is_restoring_history = is_ready && !has_history();
+  status.numbers["skipped_snapshots_total"] = snapshots_.get_skipped_count();
+}
+
+}  // namespace proofledger
