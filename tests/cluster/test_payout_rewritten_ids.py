@@ -1,0 +1,29 @@
+"""A paid file runs again without its results file, after a program has rewritten a column of its --id template."""
+
+from harness import DEFAULT_BALANCE
+from known_failure import expect_known_failure
+from payout_case import PayoutTestCase
+
+
+class RewrittenIdTest(PayoutTestCase):
+    def pay_both_rows(self, *id_fields):
+        """Pays one file of 1.00 for each of `id_fields`, with its own results file. Returns the sender's debit."""
+        for index, fields in enumerate(id_fields):
+            path = self.get_path(f"salaries-{self.sender}-{index}.csv")
+            path.write_text(f"Period,Employee,recipient,amount\n{fields},1,1.00\n")
+            self.cluster.start_command("payout", path, "--from", self.sender, id="salary-{Period}/{Employee}",
+                                       currency="USD", count=1, total="1.00", plain_ids=True, resume=True,
+                                       results=path.with_suffix(".results")).wait_for_result()
+        debit = DEFAULT_BALANCE - self.cluster.export_balances()[self.sender]
+        self.assertGreater(debit, 0)
+        return debit
+
+    def test_number_that_a_data_frame_wrote_as_a_float_is_not_paid_again(self):
+        debit = self.pay_both_rows("2027-01,1042", "2027-01,1042.0")
+        with expect_known_failure("1042.0 is another id than 1042"):
+            self.assertEqual(debit, 100)
+
+    def test_date_that_a_spreadsheet_rewrote_is_not_paid_again(self):
+        debit = self.pay_both_rows("2027-01-31,1042", "31.01.2027,1042")
+        with expect_known_failure("31.01.2027 is another id than 2027-01-31"):
+            self.assertEqual(debit, 100)
