@@ -49,6 +49,31 @@ TEST_F(ChangeTest, AdditionsFillVacantSlotsBeforeTheyAppend) {
   EXPECT_DOUBLE_EQ(review_change(draft).changed_stake_percent, 100.0 * 4 / 13);
 }
 
+TEST_F(ChangeTest, AddressThatNobodyCanDialIsRefused) {
+  for (const char* address : {"0.0.0.0:7000", "[::]:7000", "[::ffff:0.0.0.0]:7000", "224.0.0.1:7000"}) {
+    EXPECT_THAT(create_member_file({.role = "validator", .address = address}, {}).error().message,
+                HasSubstr("which no member can dial"));
+    MemberFile file = make_member_file({.role = "validator"});
+    file.member.address = address;
+    EXPECT_THAT(draft_edit({.additions = {file}}).error().message, HasSubstr("which no member can dial"));
+  }
+}
+
+TEST_F(ChangeTest, LocalRelayAddressIsReportedUnlessAProducerHasOneToo) {
+  Membership membership = chain.get_context().membership;
+  const auto is_reported = [&](const std::string& address) {
+    for (ValidatorMember& validator : membership.validators) validator.address = "";
+    membership.validators[2].address = address;
+    return std::ranges::count(list_membership_warnings(membership), "relay_address_local", &ReviewWarning::code) == 1;
+  };
+  EXPECT_FALSE(is_reported("192.168.1.20:7000"));
+  for (ProducerMember& producer : membership.producers) producer.address = "producer.example:7000";
+  for (const char* address : {"192.168.1.20:7000", "172.31.0.1:1", "100.64.0.1:1", "[fd00::1]:1", "localhost:1"})
+    EXPECT_TRUE(is_reported(address)) << address;
+  for (const char* address : {"192.0.2.1:7000", "172.32.0.1:1", "[2001:db8::1]:1", "home.example:1"})
+    EXPECT_FALSE(is_reported(address)) << address;
+}
+
 TEST_F(ChangeTest, ProverOfRemovedProducerMovesToTheProducerWithFewestProvers) {
   EXPECT_EQ(draft_edit({.removals = {"producer-1"}}).value().next_membership.provers[1].home_producer, 4U);
 }

@@ -123,6 +123,22 @@ TEST_F(ConfigTest, KeyFileIsPrivateAndNeverOverwritten) {
   EXPECT_THAT(read_key_file(path).error().message, HasSubstr("has mode 0640, expected 0600"));
 }
 
+TEST_F(ConfigTest, KeyFileOfRootMayBeReadOnlyForItsGroup) {
+  const KeySeed seed = make_test_key_seed(make_prover_id(1));
+  const fs::path mounted_path = directory.get_path() / "mounted";
+  ASSERT_TRUE(write_key_file(mounted_path, seed));
+  fs::create_symlink(mounted_path, path);
+  fs::permissions(path, fs::perms::owner_read | fs::perms::group_read);
+  if (::geteuid() == 0) {
+    EXPECT_EQ(read_key_file(path).value(), seed);
+    fs::permissions(path, fs::perms::others_read, fs::perm_options::add);
+    EXPECT_THAT(read_key_file(path).error().message, HasSubstr("has mode 0444"));
+    fs::permissions(path, fs::perms::others_read, fs::perm_options::remove);
+    ASSERT_EQ(::chown(path.c_str(), 1, 1), 0);
+  }
+  EXPECT_THAT(read_key_file(path).error().message, HasSubstr("has mode 0440"));
+}
+
 TEST_F(ConfigTest, GenesisFileGivesTheChainOrNamesThePath) {
   const TestChain chain;
   std::ofstream(path) << format_genesis_json(chain.get_context().genesis);

@@ -1,5 +1,7 @@
 #include "files/key_file.hpp"
 
+#include <sys/stat.h>
+
 #include "base/hex.hpp"
 #include "files/output_file.hpp"
 #include "files/text_file.hpp"
@@ -12,11 +14,15 @@ namespace fs = std::filesystem;
 Result<std::string> read_secret_file(const fs::path& path, std::string_view kind) {
   auto text = read_text_file(path);
   PROOFLEDGER_RETURN_IF_ERROR(text);
-  std::error_code error;
-  const fs::perms mode = fs::status(path, error).permissions();
-  if ((mode & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
+  struct stat status{};
+  const bool has_status = ::stat(path.c_str(), &status) == 0;
+  const mode_t mode = status.st_mode & ACCESSPERMS;
+  // Kubernetes mounts a secret with this owner and mode, and gives it the pod's fsGroup.
+  const bool is_mounted_secret = status.st_uid == 0 && mode == (S_IRUSR | S_IRGRP);
+  if (!has_status || ((mode & (S_IRWXG | S_IRWXO)) != 0 && !is_mounted_secret)) {
     return make_error(ErrorCode::from_name(fmt::format("{}_file_invalid", kind)),
-                      "{} file {} has mode {:04o}, expected 0600", kind, path.string(), static_cast<unsigned>(mode));
+                      "{} file {} has mode {:04o}, expected 0600, or 0440 with the owner root", kind, path.string(),
+                      mode);
   }
   text->erase(text->find_last_not_of(" \t\r\n") + 1);
   return text;

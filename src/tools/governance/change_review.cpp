@@ -7,6 +7,7 @@
 #include "chain/custody.hpp"
 #include "chain/public_key_text.hpp"
 #include "consensus/join_endorsement.hpp"
+#include "governance/address_scope.hpp"
 
 namespace proofledger {
 namespace {
@@ -184,6 +185,18 @@ void check_provers(const Membership& membership, const NameSet& absent_members, 
   warnings.push_back({"proving_lost", "Every prover is offline or new. Finality stops until one of them runs."});
 }
 
+// If a producer's address is local too, all members may be in one private network.
+void check_relay_addresses(const Membership& membership, std::vector<ReviewWarning>& warnings) {
+  const auto is_local = [](const auto& member) { return get_address_scope(member.address) == AddressScope::local; };
+  if (std::ranges::any_of(membership.producers, is_local)) return;
+  for (uint32_t index = 0; index < membership.validators.size(); ++index) {
+    if (!is_local(membership.validators[index])) continue;
+    warnings.push_back({"relay_address_local",
+                        fmt::format("{} has the local address {}, which validators in other networks cannot dial.",
+                                    format_node_id(make_validator_id(index)), membership.validators[index].address)});
+  }
+}
+
 void check_governance(const Membership& membership, std::vector<ReviewWarning>& warnings) {
   if (membership.governance_threshold == 1) {
     warnings.push_back({"governance_single_key", "One governance key alone can change the membership."});
@@ -221,6 +234,7 @@ std::vector<ReviewWarning> list_membership_warnings(const Membership& membership
   check_validators(membership, absent_members, warnings);
   check_holders(membership, absent_members, warnings);
   check_provers(membership, absent_members, warnings);
+  check_relay_addresses(membership, warnings);
   check_governance(membership, warnings);
   return warnings;
 }

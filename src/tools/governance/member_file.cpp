@@ -4,6 +4,7 @@
 #include "chain/json_codec.hpp"
 #include "csv/csv_reader.hpp"
 #include "files/text_file.hpp"
+#include "governance/address_scope.hpp"
 #include "net/address.hpp"
 
 namespace proofledger {
@@ -31,7 +32,7 @@ Result<NodeRole> validate_request(const MemberRequest& request) {
                       request.failure_domain ? "has no" : "requires a");
   }
   if (!request.address.empty() || *role != NodeRole::validator) {
-    PROOFLEDGER_RETURN_IF_ERROR(validate_member_address(request.address));
+    PROOFLEDGER_RETURN_IF_ERROR(validate_address_syntax(request.address));
   }
   return role;
 }
@@ -77,7 +78,7 @@ Result<NodeRole> parse_member_role(std::string_view role) {
   return make_error(error_code, "role is {}, expected validator, producer, archive or prover", quote_field(role));
 }
 
-Status validate_member_address(std::string_view address) {
+Status validate_address_syntax(std::string_view address) {
   const auto is_allowed = [](unsigned char byte) {
     return std::isalnum(byte) != 0 ||
            std::string_view(".-_:[]").find(static_cast<char>(byte)) != std::string_view::npos;
@@ -86,7 +87,15 @@ Status validate_member_address(std::string_view address) {
   return make_error(error_code, "address is {}, expected HOST:PORT", quote_field(address));
 }
 
+Status validate_member_address(std::string_view address) {
+  PROOFLEDGER_RETURN_IF_ERROR(validate_address_syntax(address));
+  if (get_address_scope(address) != AddressScope::none) return {};
+  return make_error(error_code, "address is {}, which no member can dial; expected the host's own name or address",
+                    quote_field(address));
+}
+
 Result<MemberFile> create_member_file(const MemberRequest& request, const KeySeed& seed) {
+  if (!request.address.empty()) PROOFLEDGER_RETURN_IF_ERROR(validate_member_address(request.address));
   return validate_request(request).map([&](NodeRole role) {
     const SigningKey identity_key(seed);
     MemberFile file{.member = request, .identity_key = identity_key.get_public_key()};

@@ -38,6 +38,8 @@ struct MemberFile {
 Result<NodeRole> parse_member_role(std::string_view role);
 
 /// Accepts a DNS name, an IPv4 address or a bracketed IPv6 address, with a port.
+Status validate_address_syntax(std::string_view address);
+/// Also refuses an address that cannot be dialled, such as 0.0.0.0.
 Status validate_member_address(std::string_view address);
 
 Result<MemberFile> create_member_file(const MemberRequest& request, const KeySeed& seed);

@@ -205,7 +205,10 @@ void list_updates(const std::vector<Member>& current, const std::vector<Member>&
 
 Result<Membership> edit_membership(Membership membership, const MembershipEdit& edit) {
   PROOFLEDGER_RETURN_IF_ERROR(remove_members(membership, edit.removals));
-  for (const MemberFile& file : edit.additions) add_member(membership, file, edit.default_stake);
+  for (const MemberFile& file : edit.additions) {
+    if (!file.member.address.empty()) PROOFLEDGER_RETURN_IF_ERROR(validate_member_address(file.member.address));
+    add_member(membership, file, edit.default_stake);
+  }
   PROOFLEDGER_RETURN_IF_ERROR(assign_member_fields(membership, edit));
   assign_default_homes(membership);
   edit_custody_policy(membership, edit);

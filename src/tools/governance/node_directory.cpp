@@ -55,11 +55,11 @@ Result<toml::table> make_top_level_keys(NodeRole role, const MemberRequest& memb
         {"listen_address",
          setup.listen_address.empty() ? choose_listen_address(member.address) : setup.listen_address}}) {
     if (address.empty()) continue;
-    PROOFLEDGER_RETURN_IF_ERROR(validate_member_address(address));
+    PROOFLEDGER_RETURN_IF_ERROR(validate_address_syntax(address));
     config.insert_or_assign(key, address);
   }
   for (const std::string& address : setup.producer_endpoints)
-    PROOFLEDGER_RETURN_IF_ERROR(validate_member_address(address));
+    PROOFLEDGER_RETURN_IF_ERROR(validate_address_syntax(address));
   if (!setup.producer_endpoints.empty()) {
     config.insert("producer_endpoints", fmt::format("{}", fmt::join(setup.producer_endpoints, ",")));
   }
