@@ -36,6 +36,35 @@ TEST(ClientQueries, FindsAReceiptThatOneProducerDeniesOrReplaces) {
   EXPECT_EQ(client.get_core().get_statistics().invalid_response_count, 2);
 }
 
+TEST(ClientQueries, AcceptsNoStateBelowAVerifiedHeader) {
+  SimulatedClient client;
+  const Answer old_proof = client.run_query(AccountProofQuery{0}).value();
+  const Height height = client.submit_and_wait(client.make_transfer({})).get_height();
+  client.behaviors[0].modify_response =
+      make_answer_modifier<AccountProofAnswer>([&](Answer& answer) { answer = old_proof; });
+  for (size_t repetition = 0; repetition < repetition_count; ++repetition) {
+    const Answer answer = client.run_query(AccountProofQuery{0}).value();
+    EXPECT_GE(std::get<AccountProofAnswer>(answer).finality.headers.front().height, height);
+  }
+  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{0}, 0)), "not_ready");
+}
+
+TEST(ClientQueries, NamesTheVersionOnceAThirdOfTheProducersCannotDecodeARequest) {
+  SimulatedClient client;
+  for (ProducerBehavior& behavior : client.behaviors) behavior.drops_transactions = true;
+  ASSERT_TRUE(client.submit_transactions(std::array{client.make_transfer({})}));
+  std::string code;
+  client.get_core().start_query(RegistryQuery(), {},
+                                [&](const Result<Answer>& answer) { code = get_error_code(answer); });
+  for (const uint32_t index : {0U, 0U, 1U}) {
+    EXPECT_TRUE(client.results.empty());
+    client.get_core().handle_peer_error(make_producer_id(index), {"malformed", "tag is unknown"});
+  }
+  EXPECT_EQ(code, "version_mismatch");
+  EXPECT_EQ(client.results.at(0).status, SubmissionStatus::version_mismatch);
+  EXPECT_EQ(get_error_code(client.run_query(RegistryQuery())), "ok");
+}
+
 TEST(ClientQueries, FailsOverFromPausedAndCrashedProducers) {
   SimulatedClient client;
   const Transaction transaction = client.make_transfer({});

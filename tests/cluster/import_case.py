@@ -4,7 +4,7 @@ from payout_case import write_rows
 
 
 def write_payout_arguments(cluster, files):
-    """`files` maps the number of an old payout, or None, to its rows. Returns the options of the import."""
+    """`files` maps NUMBER or NUMBER@TIME of an old payout, or None, to its rows. Returns the options of the import."""
     arguments = []
     for number, rows in files.items():
         path = cluster.directory.parent / f"import-{number}.csv"

@@ -2,8 +2,7 @@
 
 from currency_case import CurrencyCase
 from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, write_csv
-from import_case import try_import
-from known_failure import expect_known_failure
+from import_case import import_wallet, try_import
 
 BROKER = 40
 WALLET = 50
@@ -20,8 +19,8 @@ class KeyedDealImportTest(CurrencyCase):
 
         # Without --accept-unmatched, the import must either match the deal or fail.
         keys = write_csv(self.get_path("keys.csv"), ["key", "reference"], [("deal-1", "deal-1")])
-        try_import(self.cluster, WALLET, keys=keys)
+        self.assert_error(try_import(self.cluster, WALLET, keys=keys), "unmatched_payments")
+        self.assertEqual(import_wallet(self.cluster, WALLET, keys=keys)["cancelled_key_count"], 1)
         self.cluster.start_command("transfer", "--from", WALLET, **deal).wait_for_result()
         debit = DEFAULT_BALANCE - self.cluster.export_balances()[WALLET]
-        with expect_known_failure("the import ignores a cosigned transaction that has no nonce"):
-            self.assertEqual(debit, 5)
+        self.assertEqual(debit, 5)

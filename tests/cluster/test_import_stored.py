@@ -70,17 +70,22 @@ class StoredImportTest(ClusterTestCase):
         payouts = try_import(self.cluster, wallet, dry_run=True)["payouts"]
         self.assertEqual([(payout["number"], payout["row_count"], payout["paid_row_count"], payout["paid_amount"])
                           for payout in payouts], [(1, 3, 3, "3000.06"), (2, 3, 2, "2000.03")])
+        first_time, second_time = (payout["time"] for payout in payouts)
+        self.assert_refused(wallet, {2: january, 1: february}, "import_ambiguous", "fit both payout")
+        self.assert_refused(wallet, {f"2@{first_time}": january, f"1@{second_time}": february}, "payout_mismatch",
+                            "first ran at")
+        self.assert_refused(wallet, {f"1@{first_time[:4]}": january, "2@20": february}, "import_ambiguous", "fit both")
         self.assert_refused(wallet, {2: february}, "import_ambiguous", "in payout 1")
         self.assert_refused(wallet, {None: march}, "import_ambiguous", "in payout 1")
         self.assert_refused(wallet, {1: january, 2: january}, "payout_mismatch", "payout 2 has paid 1000.01")
         self.assert_refused(wallet, {3: march}, "payout_mismatch", "has 2 payouts")
         report = try_import(self.cluster, wallet, dry_run=True, allow_repeats=True, unmatched=self.get_path("rest.csv"),
-                            **write_payout_arguments(self.cluster, {2: february}))
+                            **write_payout_arguments(self.cluster, {f"2@{second_time}": february}))
         self.assertEqual((report["paid_key_count"], report["unused_key_count"]), (2, 1))
         self.assertEqual([row["reference"] for row in read_csv(self.get_path("rest.csv")) if row["payout"] == "1"],
                          ["INV-1", "INV-2", "INV-3"])
 
-        self.import_payouts(wallet, {1: january, 2: february[::-1]})
+        self.import_payouts(wallet, {f"1@{first_time}": january, f"2@{second_time}": february[::-1]})
         self.assert_resume_pays(wallet, january, [], "january")
         self.assert_resume_pays(wallet, february, february[2:], "february")
         self.assert_resume_pays(wallet, march, march, "march")

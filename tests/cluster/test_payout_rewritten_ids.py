@@ -1,7 +1,6 @@
 """A paid file runs again without its results file, after a program has rewritten a column of its --id template."""
 
 from harness import DEFAULT_BALANCE
-from known_failure import expect_known_failure
 from payout_case import PayoutTestCase
 
 
@@ -20,10 +19,9 @@ class RewrittenIdTest(PayoutTestCase):
 
     def test_number_that_a_data_frame_wrote_as_a_float_is_not_paid_again(self):
         debit = self.pay_both_rows("2027-01,1042", "2027-01,1042.0")
-        with expect_known_failure("1042.0 is another id than 1042"):
-            self.assertEqual(debit, 100)
+        self.assertEqual(debit, 100)
 
     def test_date_that_a_spreadsheet_rewrote_is_not_paid_again(self):
-        debit = self.pay_both_rows("2027-01-31,1042", "31.01.2027,1042")
-        with expect_known_failure("31.01.2027 is another id than 2027-01-31"):
-            self.assertEqual(debit, 100)
+        debit = self.pay_both_rows(*(f"{date},1042" for date in (
+            "2027-01-31", "31.01.2027", "1/31/27", "31-01-2027", "31-Jan-27", "Jan-27", "2027-01-31 00:00:00")))
+        self.assertEqual(debit, 100)

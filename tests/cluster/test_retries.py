@@ -168,8 +168,8 @@ class DraftTest(DealCase):
             self.sign_draft(path, [42])
             outputs.append(self.try_command("transaction", "submit", path))
         self.assertEqual(self.get_balance(43), "1000010.00")
-        with expect_known_failure("a draft of an earlier version has no attempt id"):
-            self.assertEqual([output["ok"] for output in outputs], [True, False])
+        self.assertEqual([output["ok"] for output in outputs], [True, False])
+        self.assert_error(outputs[1], "possible_duplicate", "another draft")
 
     def test_draft_and_its_retry_share_an_attempt_id(self):
         transfer = "transfer", "--from", 24, "--to", 25, "--amount", 10, "--reference", "rent"

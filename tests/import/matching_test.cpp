@@ -5,6 +5,7 @@
 #include "base/hex.hpp"
 #include "import/key_file.hpp"
 #include "import/payout_matching.hpp"
+#include "import/unmatched_records.hpp"
 #include "payout/payout_log.hpp"
 #include "support/temporary_directory.hpp"
 #include "wallet/reference.hpp"
@@ -131,6 +132,40 @@ TEST_F(MatchingTest, IgnoresAReservedNonceThatAnotherRequestUsed) {
   EXPECT_EQ(get_state("amount"), "unused");
   EXPECT_EQ(get_state("tag"), "unused");
   EXPECT_EQ(get_state("own"), "7/1");
+}
+
+TEST_F(MatchingTest, RefusesAnEqualOperationThatNothingTiesToTheKey) {
+  add_payment(0, make_sdk_transfer("derived"));
+  add_payment(1, make_transfer("INV-1"));
+  const std::string header = "key,nonce,operation\n";
+  EXPECT_EQ(import_keys(header + "derived,0," + format_operation(make_sdk_transfer("derived"))), "ok");
+  EXPECT_EQ(import_keys(header + "custom,1," + format_operation(make_transfer("INV-1"))), "import_ambiguous");
+}
+
+TEST_F(MatchingTest, RecordsOnlyTransactionsWithoutAKeyThatAnSdkMayHaveSent) {
+  add_payment(0, make_sdk_transfer("listed"));
+  add_payment(1, make_sdk_transfer("failed"), Outcome::insufficient_funds);
+  add_payment(2, Transfer{2, 1, generate_reference()});
+  add_payout(1, {make_transfer("INV-1")});
+  add_entry({{other_id, 0}, make_deal(derive_key_reference("foreign"))});
+  ASSERT_EQ(import_keys("key\nlisted\nfailed\n"), "ok");
+  EXPECT_THAT(list_unmatched_records(history, matches, {}), testing::IsEmpty());
+
+  add_payment(3, make_sdk_transfer("lost"), Outcome::insufficient_funds);
+  add_payment(4, make_sdk_transfer("lost"));
+  const OriginalTransaction original{wallet_id, 4};
+  EXPECT_THAT(list_unmatched_records(history, matches, {derive_tagged_id(make_sdk_transfer("lost"), 0)}),
+              testing::UnorderedElementsAre(ImportedId{get_unmatched_marker_id()},
+                                            ImportedId{derive_reference_id(derive_key_reference("lost")), original}));
+}
+
+TEST_F(MatchingTest, ListsTheOtherPayoutsThatFitAFile) {
+  add_payout(2, {make_transfer("A"), make_transfer("B")});
+  add_payout(2, {make_transfer("B")});
+  add_payout(2, {make_transfer("A"), make_transfer("C")});
+  add_payout(1, {make_transfer("A")});
+  add_source({1}, "a,2,0.01,A\nb,2,0.01,B\n");
+  EXPECT_THAT(list_equal_payouts(sources.front(), 1, list_old_payouts(history)), testing::ElementsAre(2));
 }
 
 TEST_F(MatchingTest, RefusesAKeyWithTwoPaymentsUntilItHasANonce) {

@@ -1,4 +1,4 @@
-# Open: a validator shows a final block that reads omit
+# A validator shows a final block that reads omit
 
 **Found.** A model reviewer suspected it from the documented assumption on reads. It repeats in the simulator: the leader
 understates its heights, and the honest holders verify 500 ms late. A validator had block 65, and a later read was of height 64.
@@ -29,6 +29,11 @@ Of 148 other tests of validators, reads, partitions, rollbacks and recoveries, `
 
 So a fix of `finalized_height` alone is possible, with a protocol change. The two runs above rule one out for every report that rests on the certificate alone.
 
-**Test.** `CurrentReadTest.ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal` is expected to fail.
+**Fix.** The reader supplies what the holders cannot know. The C++ client accepts no answer about the current state below a header that it has verified, as the SDK already did, or below
+`read_height_min`. It asks again until its timeout. Every such answer states its height, so this needs no message, and costs receipts and validators nothing. Before, only `Wallet` checked its own
+heights, and `Client` returned any valid old proof. The validator keeps `finalized_height`: the block is final, and status and `/v1/blocks` are the same interface on every node. Hiding or renaming
+that field would leave the certificate visible, with the same stale read.
+
+**Test.** `ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyingLeader` and `ClientQueries.AcceptsNoStateBelowAVerifiedHeader` cover the fix. For a reader that passes nothing, `CurrentReadTest.ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal` is expected to fail.
 It stops the honest holders' verification at the event that sends the certificate, on an idle chain, and asserts that none has the block after the read. So the
 order of events does not depend on the schedule: it failed as expected with each of 100 seeds. The same steps with an honest leader passed with all of them.

@@ -72,4 +72,5 @@ Two rules remain. A transaction with an attempt id accepts only a receipt with t
 one's nonce, which no retry does. So a retry with a missing or mistyped id never causes a second payment.
 
 The cost is that these transactions expire only by time, like those with keys, so only a cancellation of the nonce proves one void. Two ids collide once in 2^56 pairs.
-A draft whose retry executed without `--attempt` answers `possible_duplicate`. Drafts that 0.2.1 wrote have no id, so two equal ones with one nonce still count as one payment.
+A draft whose retry executed without `--attempt` answers `possible_duplicate`. Drafts that 0.2.1 wrote have no id. One with a drawn nonce answers the receipt of an equal transaction with another expiry height with `possible_duplicate`,
+also if that was its retry. If the heights are equal too, the two files have the same bytes: submitting both cannot be told from submitting one twice, which must return the receipt.

@@ -14,7 +14,7 @@ These were compared on cases, not measured.
 | Match rows with equal payments anywhere in the history | January's payments count for an interrupted February. |
 | Recompute the old identity of the file: its name, or the hashes of its rows | It needs the name normalization and digests of three versions, about 400 deleted lines. An added id column changes the identity of an unnamed file, and 0.2.0 recorded a random digest after a skip. |
 | Select the only payout that has paid rows of the file | If February was killed after its log entry, that payout is January. |
-| **The owner names the payout, and each of its payments must take a row** | A wrong number among payouts with equal rows is not detectable. |
+| **The owner names the payout, and each of its payments must take a row** | A wrong number among payouts with equal rows needs [a second statement](#what-no-import-can-know) to be detected. |
 
 One further rule covers what the log lacks, such as `--skip-paid` of 0.2.0, a lost entry, or a file that two payouts shared: an unpaid row may equal only payments
 that rows of the given files have. A first draft exempted every payment with a key, but 0.2.0 could count an SDK payment for a row, which would then have been paid again.
@@ -33,3 +33,35 @@ next batch and a leg index as its reference.
 - The history ends at the block of `begin_import`. Nonces of format 2 keep working, so the digest of a later end would change with every payment.
 - The three kinds are signed for the generation in which the history was read, not through `Payer`, which signs again in a new one. So `enable_ids` cannot follow a restore that lost an `import_ids`.
 - Own transactions are complete by the proof of the used nonces. Cosigned ones have no such proof, and an exchange can leave the balance unchanged, so two producers' statements are joined.
+
+## Keys that no source has
+
+A store of 0.2.0 or 0.2.1 that replaced a lost one recognized old keys on the chain, by the hash of the key in the reference or by a 16-bit tag in the expiry height. Neither hash can be
+inverted, so the import cannot derive those keys' ids, and a repeat paid again. The options were compared on cases, not measured.
+
+| Option | Result |
+|---|---|
+| Refuse to accept such payments as unmatched | An owner without a key list could never finish. A derived reference looks like any hashed one. |
+| The ledger refuses a transaction whose reference the import recorded | A second id read and more witness for every keyed payment, and a new rule for old data alone. It misses the tags, and the commands, which sign no derived reference. |
+| Clients load all records at their start | Memory and start time grow with the history. |
+| **The import records ids derived from the reference, and from the operation and tag; clients look them up** | No ledger change. One more query for each payment or batch, only for wallets that have such records. |
+
+A marker id says that a wallet has records. Clients skip even that look-up for an account without a used nonce. The C++ `Payer` needs one account proof for this, once in its lifetime.
+A tag matches 1 in 65,536 other keys with an equal request, so it causes a refusal, and never returns the old receipt. A status or cancellation has no operation, and finds only a derived reference.
+Failed transactions are recorded too, because their callers were told to pay under a new key.
+
+## What no import can know
+
+In each case, two histories leave the same blocks, stores and files, and need different results.
+
+- **Which file a payout ran.** January's and February's rows are equal, and their ids were added afterwards. In one history payout 1 ran January's file, and in the other February's. The log has at most a hash of a
+  name that the owner chose, which the file lacks. With swapped numbers, the stored 0.2.1 cluster's unpaid February row counted as paid. The import now refuses a number whenever another payout fits the file, until the owner
+  also states when the file ran. Asking for the old name instead needs three versions' normalization, and unnamed payouts have none.
+- **Who used a reserved nonce of 0.1.0.** The store reserves nonce 5 for a transfer with the caller's reference. Either its worker sends that, or the worker dies and a second store sends an equal transfer with nonce 5.
+  The bytes are equal, and 0.1.0 did not record its signature. The import refuses every such row until the owner states that no other program did so.
+- **The key of a payment with neither a derived reference nor a tag.** The transaction is the same for every key. Refusing all equal requests would block each later period's payment for ever.
+
+## Deals whose sender used a key
+
+A `legacy` wallet can cosign for a sender that already pays with keys. The first import skipped such transactions, because `import_ids` names an original by its nonce, so it neither matched nor listed them,
+and the wallet's own repeat paid again. They are now listed, and a key with their reference is cancelled. Naming them by id would return the receipt instead, but changes the format and every verifier.

@@ -3,7 +3,7 @@ import type { AccountMode } from "../format/account.js";
 import { formatAddress } from "../format/text.js";
 import { Deadline } from "../transport/deadline.js";
 import { limitTime } from "../transport/retry.js";
-import { findDecimalCount, getDecimalCount } from "../verification/proofs.js";
+import { type FinalAccount, findDecimalCount, getDecimalCount } from "../verification/proofs.js";
 import type { CallScope, Session } from "./session.js";
 
 export interface WalletCurrency {
@@ -14,6 +14,7 @@ export interface WalletCurrency {
 interface CachedAccount {
   currency: string;
   mode: AccountMode;
+  hasNonces: boolean;
 }
 
 interface Entry {
@@ -63,6 +64,11 @@ export class AccountCache {
     return mode === "ids" ? mode : (await this.#getAccount(scope, accountId, scope.startTimeMs)).mode;
   }
 
+  /** Returns false if the account had used no nonce when `fetchMode` read it, so it has no transaction of format 1. */
+  async fetchHasNonces(scope: CallScope, accountId: number): Promise<boolean> {
+    return (await this.#getAccount(scope, accountId, anyTimeMs)).hasNonces;
+  }
+
   async #findReadableCurrency(scope: CallScope, accountIds: number[]): Promise<WalletCurrency | undefined> {
     for (const accountId of accountIds.filter((candidate) => !this.#forbiddenIds.has(candidate))) {
       try {
@@ -83,13 +89,17 @@ export class AccountCache {
     // The query can outlive the call that started it, so it has its own deadline.
     const queryScope = { ...scope, deadlines: [new Deadline(this.session.timeoutMs), ...scope.deadlines] };
     const account = this.session.fetchAccount(queryScope, accountId, timeMs);
-    const entry = { timeMs, account: account.then(({ currency, mode }) => ({ currency, mode })) };
+    const entry = { timeMs, account: account.then(selectCachedFields) };
     this.#entries.set(accountId, entry);
     entry.account.catch(() => {
       if (this.#entries.get(accountId) === entry) this.#entries.delete(accountId);
     });
     return entry.account;
   }
+}
+
+function selectCachedFields({ currency, mode, nextNonce, usedNonces, omittedNonces }: FinalAccount): CachedAccount {
+  return { currency, mode, hasNonces: nextNonce > 0n || usedNonces.length + omittedNonces.length > 0 };
 }
 
 export function createImportError(accountId: number, mode: AccountMode): LedgerError {

@@ -35,6 +35,7 @@ import {
   type PaymentRequest,
   type RotateKeyRequest,
 } from "./requests.js";
+import { UnmatchedPayments } from "./unmatched-payments.js";
 
 export interface WalletOptions {
   account: AccountName;
@@ -80,6 +81,7 @@ export class Wallet {
   readonly accountId: number;
   readonly #session: Session;
   readonly #runner: AttemptRunner;
+  readonly #unmatchedPayments: UnmatchedPayments;
   readonly #hasNoEarlierKeys: boolean;
   #enabling: Promise<unknown> | undefined;
 
@@ -89,6 +91,7 @@ export class Wallet {
     this.accountId = parseAccountName(options.account);
     this.#session = session;
     this.#runner = new AttemptRunner(session, this.accountId, options.signer);
+    this.#unmatchedPayments = new UnmatchedPayments(session, this.accountId, this.#runner);
     this.#hasNoEarlierKeys = options.earlierKeys === "none";
   }
 
@@ -189,6 +192,8 @@ export class Wallet {
     const { idempotencyKey, attempt } = copyAbortRequest(request);
     const scope = this.#session.createScope();
     return this.#runProcedure(scope, idempotencyKey, async (id) => {
+      const earlier = await this.#unmatchedPayments.findOutcome(scope, idempotencyKey, id);
+      if (earlier !== undefined) return earlier;
       const last = await this.#runOpenAttempt(scope, id, attempt, {
         idempotencyKey,
         operation: { kind: "abort_attempt" },
@@ -202,6 +207,8 @@ export class Wallet {
     const { idempotencyKey } = copyKeyRequest(request);
     const scope = this.#session.createScope();
     return this.#runProcedure(scope, idempotencyKey, async (id) => {
+      const earlier = await this.#unmatchedPayments.findOutcome(scope, idempotencyKey, id);
+      if (earlier !== undefined) return earlier;
       for (let attempt = 0; ;) {
         const last = await this.#runner.runAttempt(scope, { id, attempt }, { operation: { kind: "cancel_id" } });
         if (last.state !== "failed") return last.result;
@@ -217,13 +224,11 @@ export class Wallet {
 
   /** Returns the outcome of the key's last attempt. It sends no transaction. */
   async getStatus(idempotencyKey: string): Promise<TransactionStatus> {
-    const keys = [{ accountId: this.accountId, id: this.#deriveId(idempotencyKey) }];
-    const [status] = await this.#session.fetchPaymentStatuses(
-      this.#session.createScope(),
-      keys,
-      this.#hasNoEarlierKeys,
-    );
-    return status as TransactionStatus;
+    const [scope, id] = [this.#session.createScope(), this.#deriveId(idempotencyKey)];
+    const keys = [{ accountId: this.accountId, id }];
+    const [status] = await this.#session.fetchPaymentStatuses(scope, keys, this.#hasNoEarlierKeys);
+    if (status?.status !== "unknown") return status as TransactionStatus;
+    return (await this.#unmatchedPayments.findOutcome(scope, idempotencyKey, id)) ?? status;
   }
 
   #deriveId(idempotencyKey: string): string {
@@ -276,6 +281,8 @@ export class Wallet {
   #executeIntent(intent: Intent, scope = this.#session.createScope()): Promise<FinalOutcome> {
     const { idempotencyKey, replacesAttempt = -1, retryFailed = false } = intent;
     return this.#runProcedure(scope, idempotencyKey, async (id) => {
+      const earlier = await this.#unmatchedPayments.findResult(scope, intent, id);
+      if (earlier !== undefined) return earlier;
       let last = await this.#runOpenAttempt(scope, id, replacesAttempt + 1, intent);
       if (last instanceof LedgerError) return last;
       // An aborted attempt has another operation, so it is never repeated.

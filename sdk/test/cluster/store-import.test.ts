@@ -5,7 +5,6 @@ import { after, before, describe, test } from "node:test";
 
 import type { UnsignedTransaction } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import {
   createFixtureRequests,
   fixtureAccount,
@@ -43,9 +42,11 @@ void describe("the import of a store that an earlier SDK wrote", { concurrency: 
     await writeStore(path, fixture);
     await runExporter("--store", path, "--wallet", String(fixtureAccount), "--output", `${path}.csv`);
     await replayTransactions(account, fixture.finalTransactions);
-    const runImport = (...options: string[]) =>
+    const runDefaultImport = (...options: string[]) =>
       cluster.runCommand("wallet", "import", "--wallet", String(account), "--keys", `${path}.csv`, ...options);
-    return { account, fixture, runImport, keysPath: `${path}.csv` };
+    const runImport = (...options: string[]) =>
+      runDefaultImport(...(version === "0.1.0" ? ["--accept-untagged"] : []), ...options);
+    return { account, fixture, runImport, runDefaultImport, keysPath: `${path}.csv` };
   }
 
   /** The keys of the fixture pay 8 minor units in all. Returns the nonce of each that an old transaction has paid. */
@@ -60,20 +61,63 @@ void describe("the import of a store that an earlier SDK wrote", { concurrency: 
     return rows.flatMap((row) => (row.status === "final" ? (row.transaction.nonce ?? []) : []));
   }
 
-  test("a key that only a lost store had is not paid again", async () => {
-    const { account, runImport, keysPath } = await prepareWallet("0.2.1");
-    const lines = (await readFile(keysPath, "utf8")).split("\n");
-    await writeFile(keysPath, lines.filter((line) => !line.startsWith("paid")).join("\n"));
-    const { stdout } = await runImport().then(
-      () => assert.fail("the payments of the missing keys were not listed"),
-      (error: unknown) => error as { stdout: string },
+  /** Returns the output of a command that must fail. */
+  function readFailure(command: Promise<unknown>): Promise<string> {
+    return command.then(
+      () => assert.fail("the command succeeded"),
+      (error: unknown) => (error as { stdout: string }).stdout,
     );
-    await runImport("--accept-unmatched", /"unmatched_digest":"(\w+)"/.exec(stdout)?.[1] ?? assert.fail(stdout));
-    const rows = await (await cluster.createWallet(account)).payBatch(createFixtureRequests("paid"));
-    const nonces = rows.map((row) => (row.status === "final" ? row.transaction.nonce : assert.fail(row.status)));
-    expectKnownFailure("the import knows only the keys that it is given", () => {
-      assert.deepEqual(nonces, ["0", "1"]);
+  }
+
+  async function acceptUnmatched(runImport: (...options: string[]) => Promise<unknown>) {
+    const output = await readFailure(runImport());
+    await runImport("--accept-unmatched", /"unmatched_digest":"(\w+)"/.exec(output)?.[1] ?? assert.fail(output));
+  }
+
+  async function removeKeys(keysPath: string, pattern: RegExp) {
+    const lines = (await readFile(keysPath, "utf8")).split("\n");
+    await writeFile(keysPath, lines.filter((line) => !pattern.test(line)).join("\n"));
+  }
+
+  for (const version of ["0.2.0", "0.2.1"]) {
+    test(`${version}: a key that only a lost store had is not paid again`, async () => {
+      const { account, runImport, keysPath } = await prepareWallet(version);
+      await removeKeys(keysPath, /^(paid|failed)/);
+      await acceptUnmatched(runImport);
+      const wallet = await cluster.createWallet(account);
+      const rows = await wallet.payBatch([...createFixtureRequests("paid"), ...createFixtureRequests("failed")]);
+      assert.deepEqual(listRowCodes(rows), ["applied", "possible_duplicate", "cancelled", "possible_duplicate"]);
+      const [request, idempotencyKey] = [{ recipient: 1, minorUnits: 1n }, "paid-default"];
+      for (const result of [
+        rows[0],
+        await wallet.getStatus(idempotencyKey),
+        await wallet.cancelKey({ idempotencyKey }),
+      ])
+        assert.equal(result?.status === "final" && result.transaction.nonce, "0");
+      await assert.rejects(wallet.pay({ ...request, idempotencyKey, minorUnits: 2n }), {
+        code: "idempotency_conflict",
+      });
+
+      const transfer = ["transfer", "--from", String(account), "--to", "1", "--amount", "0.01", "--idempotency-key"];
+      await cluster.runCommand(...transfer, idempotencyKey);
+      const output = await readFailure(cluster.runCommand(...transfer, "paid-custom", "--reference", "paid"));
+      assert.match(output, /possible_duplicate/);
+      await assertPaidTotal(wallet, 4n);
+
+      await wallet.pay({ ...request, idempotencyKey: "other-obligation", reference: "paid" });
+      await assertPaidTotal(wallet, 5n);
     });
+  }
+
+  test("0.1.0: an equal transfer of another program at a reserved nonce is not taken for the key's", async () => {
+    const { account, runImport, runDefaultImport, keysPath } = await prepareWallet("0.1.0");
+    const operation = { ...createTransferOperation("unsent"), currency: undefined };
+    await cluster.sendTransactions(account, [{ nonce: 5n, operation, isFormat1: true }]);
+    assert.match(await readFailure(runDefaultImport()), /import_ambiguous/);
+    assert.match(await readFailure(runDefaultImport("--dry-run")), /unsent-custom.{1,3} reserved nonce 5/);
+    await removeKeys(keysPath, /^unsent-custom/);
+    await acceptUnmatched(runImport);
+    assert.deepEqual(await repeatKeys(account, 1n), ["0", "1", "8", "9"]);
   });
 
   for (const version of fixtureVersions) {
@@ -103,12 +147,9 @@ void describe("the import of a store that an earlier SDK wrote", { concurrency: 
         { nonce: 4n, operation: { kind: "cancel_nonces", last_nonce: "4" }, isFormat1: true },
         { nonce: 5n, operation, isFormat1: true },
       ]);
-      const { stdout } = await runImport().then(
-        () => assert.fail("the other payment was not listed"),
-        (error: unknown) => error as { stdout: string },
-      );
+      await readFailure(runImport());
       await assert.rejects((await cluster.createWallet(account)).payBatch(requests), { code: "import_required" });
-      await runImport("--accept-unmatched", /"unmatched_digest":"(\w+)"/.exec(stdout)?.[1] ?? assert.fail(stdout));
+      await acceptUnmatched(runImport);
       assert.deepEqual(await repeatKeys(account, 1n), ["0", "1", "8", "9"]);
     });
   }

@@ -98,6 +98,9 @@ Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContex
     for (const auto& [index, address] : *producers) state->settings.producer_indexes.push_back(index);
   }
   std::ranges::copy(options.bootstrap_addresses, std::back_inserter(host_options.bootstrap_addresses));
+  host_options.on_peer_error = [&core = state->core](NodeId peer, const Error& error) {
+    core->handle_peer_error(peer, error);
+  };
   auto host = Host::create(*state->chain, host_options);
   PROOFLEDGER_RETURN_IF_ERROR(host);
   state->host = std::move(*host);

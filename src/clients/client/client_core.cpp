@@ -25,7 +25,7 @@ ClientCore::ClientCore(Runtime runtime, const ChainContext& chain, ClientSetting
       verifier_(epochs_,
                 [this](const FinalityProof& proof) {
                   guard_.record_finality(proof);
-                  stop_after_mismatch();
+                  apply_guard_state();
                 }),
       queries_(runtime, settings_, pool_, verifier_),
       submissions_(
@@ -61,6 +61,17 @@ ClientStatistics ClientCore::get_statistics() const {
   ClientStatistics statistics = statistics_;
   statistics.certificate_verification_count = verifier_.get_signature_check_count();
   return statistics;
+}
+
+// Producers before version 0.3.0 have the same hello, and show their version only by failing to decode a request.
+void ClientCore::handle_peer_error(NodeId peer, const Error& error) {
+  if (peer == bootstrap_peer || error.code != "malformed") return;
+  outdated_producers_.insert(peer.index);
+  // Under a third of the producers can lie.
+  if (3 * outdated_producers_.size() < pool_.get_indexes().size()) return;
+  outdated_producers_.clear();
+  queries_.fail_queries(make_version_error());
+  submissions_.fail_submissions(SubmissionStatus::version_mismatch);
 }
 
 void ClientCore::on_connected(NodeId peer) {
@@ -112,7 +123,7 @@ Status ClientCore::handle_response(uint32_t producer_index, ClientResponse respo
                         [&](QueryResponse& answer) {
                           if (answer.request_id == chain_check_request_id) {
                             Status status = guard_.handle_answer(producer_index, answer.answer);
-                            stop_after_mismatch();
+                            apply_guard_state();
                             return status;
                           }
                           if (answer.request_id != status_poll_request_id) {
@@ -125,7 +136,10 @@ Status ClientCore::handle_response(uint32_t producer_index, ClientResponse respo
                     response);
 }
 
-void ClientCore::stop_after_mismatch() {
+void ClientCore::apply_guard_state() {
+  const std::vector<BlockHeader>& headers = guard_.get_seen_chain().get_newest_proof().headers;
+  // After a mismatch, the running chain may be shorter than the one that the client has seen.
+  queries_.set_verified_height(guard_.has_mismatch() || headers.empty() ? 0 : headers.back().height);
   if (guard_.has_mismatch()) submissions_.stop_submissions();
 }
 

@@ -32,6 +32,8 @@ class ClientCore final : public TransportHandler {
   /// The result may be used from any thread.
   const EpochSource& get_epochs() const { return epochs_; }
 
+  /// Takes the error with which a peer has closed its connection.
+  void handle_peer_error(NodeId peer, const Error& error);
   void on_connected(NodeId peer) override;
   void on_disconnected(NodeId peer) override;
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override;
@@ -40,7 +42,7 @@ class ClientCore final : public TransportHandler {
   Status handle_response(uint32_t producer_index, ClientResponse response);
   /// Penalizes the producer if `status` shows a fault of it, and returns that fault.
   Status record_status(uint32_t producer_index, Status status);
-  void stop_after_mismatch();
+  void apply_guard_state();
   void handle_tick();
 
   const ClientSettings settings_;
@@ -52,6 +54,8 @@ class ClientCore final : public TransportHandler {
   QueryDispatcher queries_;
   SubmissionTracker submissions_;
   EpochFollower follower_;
+  /// The indexes of those that could not decode a request since the last "version_mismatch".
+  std::set<uint32_t> outdated_producers_;
 };
 
 /// Fails with "client_overloaded" if `in_flight_count` exceeds settings.in_flight_count_max.

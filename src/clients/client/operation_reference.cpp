@@ -43,10 +43,14 @@ ClientReference generate_reference() {
   return reference;
 }
 
-bool has_caller_reference(const Operation& operation) {
+bool has_generated_reference(const Operation& operation) {
   const ClientReference reference = find_reference(operation).value_or(ClientReference());
-  return reference != ClientReference() &&
-         !std::equal(generated_reference_prefix.begin(), generated_reference_prefix.end(), reference.bytes.begin());
+  return std::equal(generated_reference_prefix.begin(), generated_reference_prefix.end(), reference.bytes.begin());
+}
+
+bool has_caller_reference(const Operation& operation) {
+  return find_reference(operation).value_or(ClientReference()) != ClientReference() &&
+         !has_generated_reference(operation);
 }
 
 ClientReference derive_key_reference(std::string_view key) {

@@ -11,6 +11,7 @@ Operation replace_reference(const Operation& operation, const ClientReference& r
 
 /// Returns a random reference for a new operation whose caller gave none. Its prefix is in no text.
 ClientReference generate_reference();
+bool has_generated_reference(const Operation& operation);
 /// Returns true if `operation` has a reference that is neither zero nor from generate_reference().
 bool has_caller_reference(const Operation& operation);
 

@@ -4,6 +4,7 @@
 
 #include "api/payment_status.hpp"
 #include "client/payment_lookup.hpp"
+#include "client/unmatched_payments.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
@@ -31,6 +32,16 @@ Status fetch_original(Client& client, const PaymentId& id, PaymentResult& result
   return {};
 }
 
+Error describe_equal_payment(const PaymentResult& earlier) {
+  const Transaction& transaction = earlier.receipt.transaction;
+  return {
+      "possible_duplicate",
+      fmt::format("the wallet's import found no key for an equal operation with the 16-bit tag of this key, which "
+                  "{}. This request had no effect; if it is another obligation, give it another key",
+                  earlier.status == PaymentState::applied ? fmt::format("was applied with nonce {}", transaction.nonce)
+                                                          : "had failed")};
+}
+
 }  // namespace
 
 /// One call of send_payments(). It alternates between submitting attempts and looking up those that did not end an id.
@@ -38,14 +49,11 @@ class Payer::Run {
  public:
   /// With `signed_transaction`, `payments` has only its payment.
   Run(const Payer& payer, std::span<const KeyedPayment> payments, const Transaction* signed_transaction = nullptr)
-      : payer_(payer), payments_(payments), signed_transaction_(signed_transaction), results_(payments.size()) {
-    for (size_t index = 0; index < payments.size(); ++index) {
-      (payments[index].replaced_attempt ? unresolved_ : unsent_).push_back({.index = index});
-    }
-  }
+      : payer_(payer), payments_(payments), signed_transaction_(signed_transaction), results_(payments.size()) {}
 
   std::vector<PaymentResult> run() && {
     const auto deadline = std::chrono::steady_clock::now() + payer_.client_.get_settings().submission_timeout;
+    start_steps();
     while (!unsent_.empty() || !unresolved_.empty()) {
       run_step(std::exchange(unsent_, {}), &Run::submit_attempts);
       run_step(std::exchange(unresolved_, {}), &Run::resolve_attempts);
@@ -69,6 +77,20 @@ class Payer::Run {
     /// Of the last transaction that this run submitted.
     Signature signature;
   };
+
+  void start_steps() {
+    const Result<std::map<size_t, PaymentResult>> unmatched = payer_.find_unmatched_payments(payments_);
+    for (size_t index = 0; index < payments_.size(); ++index) {
+      if (!unmatched) {
+        results_[index].error = unmatched.error();
+      } else if (const auto result = unmatched->find(index); result != unmatched->end()) {
+        results_[index] = compare_operations(payments_[index], result->second);
+        results_[index].is_repeat = !result->second.error;
+      } else {
+        (payments_[index].replaced_attempt ? unresolved_ : unsent_).push_back({.index = index});
+      }
+    }
+  }
 
   void run_step(const std::vector<Step>& steps, Status (Run::*run_steps)(const std::vector<Step>&)) {
     if (steps.empty()) return;
@@ -201,10 +223,11 @@ PaymentResult Payer::send_payment(const KeyedPayment& payment) const {
   return std::move(send_payments({&payment, 1}).front());
 }
 
-PaymentResult Payer::submit_transaction(const Transaction& transaction) const {
+PaymentResult Payer::submit_transaction(const Transaction& transaction, std::string_view key) const {
   if (!transaction.payment || transaction.sender != account_id_)
     return {.error = Error{"invalid_fields", fmt::format("transaction has no payment of wallet {}", account_id_)}};
-  const KeyedPayment payment{.id = transaction.payment->id, .operation = transaction.operation};
+  const KeyedPayment payment{
+      .id = transaction.payment->id, .operation = transaction.operation, .key = std::string(key)};
   return std::move(Run(*this, {&payment, 1}, &transaction).run().front());
 }
 
@@ -230,6 +253,61 @@ Result<std::vector<PaymentResult>> Payer::look_up_payments(std::span<const Payme
 
 Result<PaymentResult> Payer::look_up_payment(const PaymentId& id) const {
   return look_up_payments({&id, 1}).map([](auto results) { return std::move(results.front()); });
+}
+
+Result<PaymentResult> Payer::look_up_key(const KeyedPayment& payment) const {
+  const Result<std::map<size_t, PaymentResult>> unmatched = find_unmatched_payments({&payment, 1});
+  PROOFLEDGER_RETURN_IF_ERROR(unmatched);
+  if (unmatched->empty()) return look_up_payment(payment.id);
+  const PaymentResult& result = unmatched->begin()->second;
+  if (result.error) return tl::unexpected(*result.error);
+  return result;
+}
+
+// The client accepts no proof below that of the account, so the look-ups include the whole import.
+Result<bool> Payer::has_unmatched_payments() const {
+  const std::scoped_lock lock(unmatched_mutex_);
+  if (has_unmatched_payments_) return *has_unmatched_payments_;
+  const Result<AccountProofAnswer> answer = client_.prove_account(account_id_);
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  const Account& account = answer->proof.account;
+  if (account.mode != AccountMode::ids)
+    return make_error("import_required", "wallet {} has the mode {}, so it accepts no idempotency key", account_id_,
+                      get_account_mode_name(account.mode));
+  if (account.next_nonce == 0 && account.used_nonces.empty() && account.omitted_nonces.empty())
+    return has_unmatched_payments_.emplace(false);
+  return look_up_payment(get_unmatched_marker_id()).map([&](const PaymentResult& marker) {
+    return has_unmatched_payments_.emplace(marker.status != PaymentState::unused);
+  });
+}
+
+Result<std::map<size_t, PaymentResult>> Payer::find_unmatched_payments(std::span<const KeyedPayment> payments) const {
+  std::map<size_t, PaymentResult> results;
+  if (std::ranges::all_of(payments, &std::string::empty, &KeyedPayment::key)) return results;
+  const Result<bool> is_needed = has_unmatched_payments();
+  PROOFLEDGER_RETURN_IF_ERROR(is_needed);
+  if (!*is_needed) return results;
+  std::vector<PaymentId> ids;
+  for (const KeyedPayment& payment : payments) {
+    ids.insert(ids.end(), {payment.id, derive_reference_id(derive_key_reference(payment.key))});
+    if (is_repeatable_kind(payment.operation))
+      ids.push_back(derive_tagged_id(payment.operation, derive_key_tag(payment.key)));
+  }
+  const Result<std::vector<PaymentResult>> states = look_up_payments(ids);
+  PROOFLEDGER_RETURN_IF_ERROR(states);
+  auto next_state = states->begin();
+  for (size_t index = 0; index < payments.size(); ++index) {
+    const PaymentResult& own = *next_state++;
+    const PaymentResult& by_reference = *next_state++;
+    const PaymentResult* by_tag = is_repeatable_kind(payments[index].operation) ? &*next_state++ : nullptr;
+    if (own.status != PaymentState::unused) continue;
+    if (by_reference.status != PaymentState::unused) {
+      results[index] = by_reference;
+    } else if (by_tag != nullptr && by_tag->status != PaymentState::unused) {
+      results[index].error = describe_equal_payment(*by_tag);
+    }
+  }
+  return results;
 }
 
 }  // namespace proofledger

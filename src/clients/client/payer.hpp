@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "client/payment_attempts.hpp"
 #include "client/signing.hpp"
 
@@ -25,19 +27,31 @@ class Payer {
   /// detected a lost block, unresolved payments have the error "chain_mismatch".
   std::vector<PaymentResult> send_payments(std::span<const KeyedPayment> payments) const;
   PaymentResult send_payment(const KeyedPayment& payment) const;
-  /// Follows a transaction of the wallet that has a payment and all its signatures. It signs nothing.
-  PaymentResult submit_transaction(const Transaction& transaction) const;
+  /// Follows a transaction of the wallet that has a payment and all its signatures. It signs nothing. See
+  /// KeyedPayment for `key`.
+  PaymentResult submit_transaction(const Transaction& transaction, std::string_view key = {}) const;
 
   /// Returns the proven state of each id, in order: `unused`, `applied`, `failed` or `cancelled`.
   Result<std::vector<PaymentResult>> look_up_payments(std::span<const PaymentId> ids) const;
   Result<PaymentResult> look_up_payment(const PaymentId& id) const;
+  /// Like look_up_payment(), but also finds a payment of the key that the wallet's import did not match. Fails with
+  /// "possible_duplicate" if such a payment only has the operation and the 16-bit tag of the key.
+  Result<PaymentResult> look_up_key(const KeyedPayment& payment) const;
 
  private:
   class Run;
 
+  /// Returns true if the wallet's import has recorded unmatched payments. Fails with "import_required" if it still can.
+  Result<bool> has_unmatched_payments() const;
+  /// Returns, by index, the result of each key that only an unmatched payment has used.
+  Result<std::map<size_t, PaymentResult>> find_unmatched_payments(std::span<const KeyedPayment> payments) const;
+
   Client& client_;
   AccountId account_id_;
   PayerOptions options_;
+  mutable std::mutex unmatched_mutex_;
+  /// It is final, because no id can be imported in the mode `ids`.
+  mutable std::optional<bool> has_unmatched_payments_;
 };
 
 }  // namespace proofledger

@@ -19,6 +19,15 @@ bool omits_generated_reference(const Operation& retry, const Operation& original
   return !has_caller_reference(original) && is_same_operation(retry, replace_reference(original, {}));
 }
 
+/// Returns true if `draft` may have drawn its nonce, and `other`, an equal transaction with that nonce, is not the same
+/// draft. Versions 0.2.0 and 0.2.1 drew from the nonces of first_draft_nonce on, and stored no attempt id.
+bool may_be_other_draft(const Transaction& draft, const Transaction& other) {
+  constexpr Nonce first_draft_nonce = Nonce{3} << 62;
+  return draft.format == TransactionFormat::version_1 && draft.nonce >= first_draft_nonce &&
+         draft.expiry_height != other.expiry_height && !has_generated_reference(draft.operation) &&
+         !has_generated_reference(other.operation);
+}
+
 /// Decides what another transaction's receipt means for `request`, whose nonce the client chose for `transaction`
 /// after `final_height`.
 Result<SubmissionResult> resolve_chosen_nonce(const OperationRequest& request, const Transaction& transaction,
@@ -82,6 +91,14 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
   const Operation& earlier = result.transaction.operation;
   if (is_same_payment(transaction, result.transaction) || omits_generated_reference(transaction.operation, earlier) ||
       omits_generated_reference(earlier, transaction.operation)) {
+    if (may_be_other_draft(transaction, result.transaction)) {
+      return make_error(
+          "possible_duplicate",
+          "another draft of an equal operation used nonce {} of wallet {}, and has the outcome {} at height {}; this "
+          "one had no effect. Drafts before version 0.3.0 have no attempt id, so draft it again only if neither was "
+          "the other's retry",
+          transaction.nonce, transaction.sender, get_outcome_name(result.get_record().outcome), result.get_height());
+    }
     const std::optional<AttemptId> attempt_id = find_attempt_id(transaction);
     if (!attempt_id || attempt_id == find_attempt_id(result.transaction)) return mark_repeat(std::move(result));
     return make_error(

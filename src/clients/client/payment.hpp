@@ -53,7 +53,8 @@ Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender
 
 /// Turns `result` into a repeat if its operation is that of `transaction`, apart from a random reference that one of
 /// them omits. Fails with "reference_required" if `transaction` lacks only the reference that the other's caller gave,
-/// and with "possible_duplicate" if the other lacks the attempt id of `transaction`.
+/// and with "possible_duplicate" if the other lacks the attempt id of `transaction`, or may be a second draft of
+/// format 1.
 Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, SubmissionResult result);
 
 /// The form of send_payment() for any operation.

@@ -21,7 +21,8 @@ bool has_same_operation(const KeyedPayment& payment, const PaymentResult& last) 
 Result<KeyedPayment> make_keyed_payment(const Hash& chain_id, AccountId account_id, std::string_view key,
                                         const Operation& operation) {
   return derive_payment_id(chain_id, account_id, key).map([&](const PaymentId& id) {
-    return KeyedPayment{.id = id, .operation = operation, .key_reference = derive_key_reference(key)};
+    return KeyedPayment{
+        .id = id, .operation = operation, .key_reference = derive_key_reference(key), .key = std::string(key)};
   });
 }
 

@@ -21,9 +21,11 @@ struct KeyedPayment {
   std::optional<uint16_t> replaced_attempt;
   /// derive_key_reference() of the key. A receipt with it matches an `operation` whose reference is zero.
   ClientReference key_reference;
+  /// Finds a payment of an earlier version that the wallet's import did not match. Empty to skip that look-up.
+  std::string key;
 };
 
-/// Sets the id and key_reference. Fails with "idempotency_key_invalid".
+/// Sets the id, key_reference and key. Fails with "idempotency_key_invalid".
 Result<KeyedPayment> make_keyed_payment(const Hash& chain_id, AccountId account_id, std::string_view key,
                                         const Operation& operation);
 

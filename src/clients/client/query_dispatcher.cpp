@@ -88,6 +88,33 @@ Height get_id_proof_height(const Result<Answer>& answer) {
   return payments != nullptr && payments->id_proof ? payments->id_proof->finality.headers.front().height : 0;
 }
 
+/// Returns the height of the final state that `answer` describes, or nothing if no later final block changes it.
+std::optional<Height> find_state_height(const Query& query, const Answer& answer) {
+  using StateHeight = std::optional<Height>;
+  return std::visit(
+      Overloaded{
+          [](const auto&, const OneOf<AccountProofAnswer, RegistryAnswer> auto& result) -> StateHeight {
+            return result.finality.headers.front().height;
+          },
+          [](const auto&, const LookupAnswer& result) {
+            return result.receipt ? StateHeight() : result.finalized_height;
+          },
+          [](const auto&, const BulkLookupAnswer& result) -> StateHeight { return result.finalized_height; },
+          [](const auto&, const PaymentsAnswer& result) -> StateHeight {
+            return result.id_proof ? result.id_proof->finality.headers.front().height
+                                   : result.transactions.finalized_height;
+          },
+          [](const StatementQuery& statement, const StatementAnswer& result) {
+            return statement.to || statement.cursor ? StateHeight() : result.last_height;
+          },
+          [](const OutcomesQuery& outcomes, const OutcomesAnswer& result) {
+            return outcomes.last_height ? StateHeight() : result.finalized_height;
+          },
+          [](const auto&, const auto&) { return StateHeight(); },
+      },
+      query, answer);
+}
+
 }  // namespace
 
 Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier& verifier) {
@@ -164,6 +191,7 @@ void QueryDispatcher::start_query(Query query, std::optional<uint32_t> producer_
   pending = {.query = std::move(query),
              .pinned_producer = producer_index,
              .on_answer = std::move(on_answer),
+             .height_min = std::max(verified_height_, settings_.read_height_min),
              .start_time = now,
              .next_attempt_time = now};
   send_attempt(request_id, pending);
@@ -224,6 +252,10 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
     pending.last_error = error.value();
     if (pending.pinned_producer) finish_query(entry, error);
     return status;
+  } else if (const auto height = find_state_height(pending.query, response.answer);
+             height && *height < pending.height_min) {
+    pending.last_error = {"not_ready", fmt::format("producer-{} answered for height {}, but height {} is final",
+                                                   producer_index, *height, pending.height_min)};
   } else if (is_negative(response.answer)) {
     handle_negative_answer(entry, producer_index, std::move(response.answer));
   } else {
@@ -253,6 +285,10 @@ void QueryDispatcher::handle_disconnection(uint32_t producer_index) {
     // The producer may have charged for the lost answer.
     debt_end_time_ = std::max(debt_end_time_, scheduler_.get_time() + compute_debt_duration_max(pending.query));
   }
+}
+
+void QueryDispatcher::fail_queries(const Error& error) {
+  for (auto& [request_id, pending] : std::exchange(queries_, {})) pending.on_answer(tl::unexpected(error));
 }
 
 void QueryDispatcher::record_received_size(uint64_t total_size) {

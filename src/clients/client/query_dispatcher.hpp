@@ -26,11 +26,14 @@ class QueryDispatcher {
 
   /// With `producer_index`, only that producer is asked. Calls `on_answer` exactly once, possibly inside this call.
   void start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer);
+  /// Later queries accept no answer about the current state below `height`, or below settings.read_height_min.
+  void set_verified_height(Height height) { verified_height_ = height; }
   bool is_idle() const { return queries_.empty(); }
 
   /// Fails if the answer is invalid.
   Status handle_response(uint32_t producer_index, QueryResponse response);
   void handle_disconnection(uint32_t producer_index);
+  void fail_queries(const Error& error);
   /// Retries and expires queries.
   void handle_tick();
   /// Restarts the timeouts of the block and header queries whose answers may be in transit. Call it at every
@@ -42,6 +45,7 @@ class QueryDispatcher {
     Query query;
     std::optional<uint32_t> pinned_producer;
     AnswerHandler on_answer;
+    Height height_min = 0;
     TimePoint start_time;
     /// The time since start_time that does not count toward query_timeout.
     Duration download_duration{};
@@ -71,6 +75,7 @@ class QueryDispatcher {
   ProducerPool& pool_;
   FinalityVerifier& verifier_;
   QueryMap queries_;
+  Height verified_height_ = 0;
   uint64_t next_request_id_ = status_poll_request_id + 1;
   /// Spreads the first queries of different clients over the producers.
   uint32_t rotation_offset_;

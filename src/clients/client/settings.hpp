@@ -30,6 +30,9 @@ struct ClientSettings {
   /// The time that one producer gets for an answer. A submission is hedged at another after two-thirds of it, or
   /// sooner if the producer is late compared with the others.
   Duration attempt_timeout = 1500ms;
+  /// A height that the caller knows to be final, for example from a validator. No read of the current state is below
+  /// it, or below a header that the client had verified before the query.
+  Height read_height_min = 0;
   /// Rejects every certificate of an earlier epoch, and a chain that does not lead to it. See
   /// docs/operate/membership.md.
   std::optional<PinnedCheckpoint> checkpoint;

@@ -3,11 +3,19 @@
 namespace proofledger {
 
 const char* get_submission_status_name(SubmissionStatus status) {
-  constexpr std::array names{"final", "conflict", "rejected", "timeout", "before_checkpoint", "chain_mismatch"};
+  constexpr std::array names{"final",          "conflict",        "rejected", "timeout", "before_checkpoint",
+                             "chain_mismatch", "version_mismatch"};
   return names.at(static_cast<size_t>(status));
 }
 
+Error make_version_error() {
+  return {"version_mismatch",
+          "the producers cannot decode this client's requests, which need version 0.3.0 or later; upgrade the cluster, "
+          "or use a client of its version"};
+}
+
 Error describe_missing_receipt(const SubmissionResult& result) {
+  if (result.status == SubmissionStatus::version_mismatch) return make_version_error();
   const Transaction& transaction = result.transaction;
   const std::string subject = transaction.payment
                                   ? fmt::format("attempt {} of an idempotency key of wallet {}",

@@ -34,9 +34,11 @@ enum class SubmissionStatus : uint8_t {
   /// The chain has lost a block that the client had verified, so the client sends nothing further. The outcome is
   /// unknown. See Client::check_chain().
   chain_mismatch,
+  /// The producers run a version that cannot decode a request of this client. The outcome is unknown.
+  version_mismatch,
 };
 
-/// Returns "final", "conflict", "rejected", "timeout", "before_checkpoint" or "chain_mismatch".
+/// Returns "final", "conflict", "rejected", "timeout", "before_checkpoint", "chain_mismatch" or "version_mismatch".
 const char* get_submission_status_name(SubmissionStatus status);
 
 struct SubmissionResult {
@@ -64,6 +66,8 @@ struct SubmissionResult {
 
 /// Receives each result exactly once, in groups of any size and in any order, on the protocol thread.
 using ResultHandler = std::function<void(std::span<const SubmissionResult>)>;
+
+Error make_version_error();
 
 /// Returns why a result has no receipt.
 Error describe_missing_receipt(const SubmissionResult& result);

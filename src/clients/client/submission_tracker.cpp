@@ -177,6 +177,11 @@ void SubmissionTracker::handle_disconnection(uint32_t producer_index) {
   sender_.send_queued_entries();
 }
 
+void SubmissionTracker::fail_submissions(SubmissionStatus status) {
+  while (table_.get_oldest() != nullptr) finish_entry(*table_.get_oldest(), status);
+  deliver_results();
+}
+
 void SubmissionTracker::handle_tick() {
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   while (table_.get_oldest() != nullptr && (sender_.is_stopped() || table_.get_oldest()->deadline <= now)) {

@@ -25,6 +25,8 @@ class SubmissionTracker {
   size_t get_in_flight_count() const { return table_.get_size(); }
   /// Sends nothing further. The current and all later submissions end as `chain_mismatch`.
   void stop_submissions() { sender_.stop_sending(); }
+  /// Ends the current submissions with `status`, and accepts later ones.
+  void fail_submissions(SubmissionStatus status);
 
   /// Fails if the notice does not verify.
   Status handle_receipts(uint32_t producer_index, ReceiptNotice notice);

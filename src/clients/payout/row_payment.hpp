@@ -9,7 +9,8 @@
 namespace proofledger {
 
 inline KeyedPayment make_row_payment(const PayoutRow& row, const CurrencyCode& currency) {
-  KeyedPayment payment{.id = row.id, .operation = Transfer{row.recipient, row.amount, row.reference, currency}};
+  KeyedPayment payment{
+      .id = row.id, .operation = Transfer{row.recipient, row.amount, row.reference, currency}, .key = row.key};
   if (row.reference_text.empty()) payment.key_reference = derive_key_reference(row.key);
   return payment;
 }

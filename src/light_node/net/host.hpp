@@ -38,6 +38,8 @@ struct HostOptions {
   size_t client_count_max = 1024;
   /// Optional. Runs on the protocol thread after each message of a client, until it returns true. See ConnectionQuota.
   std::function<bool(NodeId client)> is_client_authenticated;
+  /// Optional. Runs on the protocol thread with the error that a peer has sent before closing its connection.
+  std::function<void(NodeId peer, const Error& error)> on_peer_error;
   /// Bytes in the send queues of all clients together. It can be exceeded by a quarter and one message.
   size_t client_queued_size_max = size_t{256} << 20;
 };

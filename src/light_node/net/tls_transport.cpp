@@ -498,6 +498,8 @@ void TlsTransport::refuse_connection(const SlotPtr& slot, const Error& error) {
 
 void TlsTransport::handle_failure(const SlotPtr& slot, const ConnectionFailed& failure) {
   log_failure(*slot, failure);
+  if (options_.on_peer_error && slot->peer && failure.origin == FailureOrigin::peer)
+    protocol_loop_.post([this, peer = *slot->peer, error = failure.error] { options_.on_peer_error(peer, error); });
   remove_slot(slot);
   const auto entry = slot->peer ? links_.find(*slot->peer) : links_.end();
   if (entry == links_.end()) return;

@@ -1,6 +1,7 @@
 #include "cli/connection_options.hpp"
 
 #include "access/token.hpp"
+#include "cli/integer_option.hpp"
 #include "deployment/cluster.hpp"
 #include "files/key_file.hpp"
 
@@ -14,6 +15,11 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   command.add_option("--token-file", options.token_file, "API token (default: client.token in the cluster directory)")
       ->type_name("FILE");
   add_checkpoint_option(command, options);
+  command
+      .add_option("--min-height", options.read_height_min,
+                  "Read no state below this final height, such as a validator's")
+      ->transform(make_decimal_range(0, UINT64_MAX))
+      ->type_name("N");
 }
 
 void add_genesis_options(CLI::App& command, ConnectionOptions& options) {
@@ -84,6 +90,7 @@ Result<ClientOptions> load_client_options(const ConnectionOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(checkpoint);
   ClientOptions client_options = load_endpoint_options(options);
   client_options.settings.checkpoint = *checkpoint;
+  client_options.settings.read_height_min = options.read_height_min;
   std::filesystem::path token_file = options.token_file;
   if (token_file.empty()) {
     token_file = ClusterLayout{options.cluster_directory}.get_client_token_file();

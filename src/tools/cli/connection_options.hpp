@@ -23,6 +23,7 @@ struct ConnectionOptions {
   std::filesystem::path ca_file;
   /// "EPOCH:HASH", or empty.
   std::string checkpoint;
+  Height read_height_min = 0;
   /// The seed from which every development wallet's key is derived.
   std::filesystem::path wallet_seed_file;
 };

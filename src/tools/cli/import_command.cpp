@@ -9,6 +9,7 @@
 #include "import/import_ledger.hpp"
 #include "import/key_file.hpp"
 #include "import/payout_matching.hpp"
+#include "import/unmatched_records.hpp"
 
 namespace proofledger {
 namespace {
@@ -18,47 +19,53 @@ constexpr int restart_count_max = 3;
 struct ImportOptions {
   WalletOptions wallet;
   std::vector<std::filesystem::path> key_files;
-  /// Each is "FILE" or "NUMBER=FILE".
+  /// Each is "FILE", "NUMBER=FILE" or "NUMBER@TIME=FILE".
   std::vector<std::string> payouts;
   ProfileOptions payout_format;
   bool allows_repeats = false;
+  bool accepts_untagged = false;
   Height first_cosigned_height = 1;
   std::filesystem::path unmatched_file;
   std::string accepted_digest;
   bool is_dry_run = false;
 };
 
-using PayoutNumbers = std::map<std::filesystem::path, std::set<uint32_t>>;
+struct PayoutArguments {
+  std::map<std::filesystem::path, std::set<uint32_t>> numbers_by_file;
+  PayoutTimes times;
+};
 
-Result<PayoutNumbers> parse_payout_arguments(std::span<const std::string> arguments) {
-  PayoutNumbers numbers_by_file;
-  std::set<uint32_t> numbers;
+Result<PayoutArguments> parse_payout_arguments(std::span<const std::string> arguments) {
+  PayoutArguments parsed;
   for (const std::string& argument : arguments) {
     uint32_t number = 0;
-    const char* const end = std::from_chars(argument.data(), argument.data() + argument.size(), number).ptr;
-    if (end == argument.data() || *end != '=') {
-      numbers_by_file.try_emplace(argument);
-    } else if (number == 0 || !numbers.insert(number).second) {
-      return make_error(usage_error_code, "--payout {}: the numbers start at 1, and each has one file", argument);
-    } else {
-      numbers_by_file[end + 1].insert(number);
+    const std::string_view rest = std::from_chars(argument.data(), argument.data() + argument.size(), number).ptr;
+    const size_t separator = rest.find('=');
+    if (rest.size() == argument.size() || separator == std::string_view::npos || (separator != 0 && rest[0] != '@')) {
+      parsed.numbers_by_file.try_emplace(argument);
+      continue;
     }
+    const std::string_view time = separator == 0 ? "" : rest.substr(1, separator - 1);
+    if (number == 0 || !parsed.times.emplace(number, time).second)
+      return make_error(usage_error_code, "--payout {}: the numbers start at 1, and each has one file", argument);
+    parsed.numbers_by_file[rest.substr(separator + 1)].insert(number);
   }
-  return numbers_by_file;
+  return parsed;
 }
 
 struct ImportSources {
   KeyList keys;
   std::vector<PayoutSource> payouts;
+  PayoutTimes payout_times;
 };
 
 Result<ImportSources> read_sources(const ImportOptions& options, const WalletSession& session) {
-  const Result<PayoutNumbers> numbers_by_file = parse_payout_arguments(options.payouts);
-  PROOFLEDGER_RETURN_IF_ERROR(numbers_by_file);
+  const Result<PayoutArguments> arguments = parse_payout_arguments(options.payouts);
+  PROOFLEDGER_RETURN_IF_ERROR(arguments);
   if (!options.unmatched_file.empty()) {
     std::vector<std::filesystem::path> input_files = options.key_files;
     input_files.push_back(options.payout_format.profile_file);
-    for (const auto& [path, numbers] : *numbers_by_file) input_files.push_back(path);
+    for (const auto& [path, numbers] : arguments->numbers_by_file) input_files.push_back(path);
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.unmatched_file, input_files));
   }
   const Result<PayoutProfile> profile = options.payout_format.load_profile();
@@ -66,8 +73,9 @@ Result<ImportSources> read_sources(const ImportOptions& options, const WalletSes
   const Hash& chain_id = session.client->get_chain().chain_id;
   Result<KeyList> keys = read_key_files(options.key_files, chain_id, session.wallet.get_id());
   PROOFLEDGER_RETURN_IF_ERROR(keys);
-  ImportSources sources{std::move(*keys)};
-  for (const auto& [path, numbers] : *numbers_by_file) {
+  keys->accepts_untagged = options.accepts_untagged;
+  ImportSources sources{.keys = std::move(*keys), .payout_times = arguments->times};
+  for (const auto& [path, numbers] : arguments->numbers_by_file) {
     RowErrors errors(path);
     Result<PayoutFile> file = read_payout_file({.profile = *profile,
                                                 .currency = session.state.currency,
@@ -109,6 +117,8 @@ class ImportRun {
     if (options_.is_dry_run) return {};
     PROOFLEDGER_RETURN_IF_ERROR(check_acceptance());
     PROOFLEDGER_RETURN_IF_ERROR(ledger_.import_ids(new_ids_));
+    PROOFLEDGER_RETURN_IF_ERROR(
+        ledger_.import_ids(list_unmatched_records(history_, matches_, ledger_.get_unmatched_ids())));
     return ledger_.enable_ids().map([&] { mode_ = AccountMode::ids; });
   }
 
@@ -129,6 +139,7 @@ class ImportRun {
     matches_ = *imported;
     PROOFLEDGER_RETURN_IF_ERROR(match_keys(sources_.keys, history_, matches_));
     PROOFLEDGER_RETURN_IF_ERROR(match_payouts(sources_.payouts, payouts_, history_, options_.allows_repeats, matches_));
+    PROOFLEDGER_RETURN_IF_ERROR(check_payout_times(sources_.payouts, sources_.payout_times, payouts_));
     new_ids_.clear();
     for (const auto& [id, original] : matches_.get_originals()) {
       if (!imported->get_originals().contains(id)) new_ids_.push_back({id, original});
@@ -166,7 +177,7 @@ class ImportRun {
   Status check_acceptance() const {
     if (options_.accepted_digest == unmatched_digest_ || unmatched_count_ == 0) return {};
     return make_error("unmatched_payments",
-                      "{}{} payments of wallet {} have no key, so a request with a key would pay them again. "
+                      "{}{} payments of wallet {} have no key, so a request with a key can pay them again. "
                       "--unmatched FILE lists them. Repeat the command with their --keys or --payout files, or with "
                       "--accept-unmatched {} if none of them can be requested again",
                       options_.accepted_digest.empty() ? "" : "--accept-unmatched is the digest of another list: ",
@@ -242,7 +253,9 @@ void add_import_command(CommandLine& command_line, CLI::App& wallet_group) {
       ->type_name("CSV");
   command.add_option("--payout", options->payouts, "A payout file with ids, and the old payout that ran it")
       ->allow_extra_args(false)
-      ->type_name("[NUMBER=]CSV");
+      ->type_name("[NUMBER[@TIME]=]CSV");
+  command.add_flag("--accept-untagged", options->accepts_untagged,
+                   "No other program sent an operation that equals one of a store of version 0.1.0");
   command.add_flag("--allow-repeats", options->allows_repeats, "Unpaid rows that equal other payments are still due");
   command
       .add_option("--cosigned-from-height", options->first_cosigned_height,

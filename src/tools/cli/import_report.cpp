@@ -22,12 +22,13 @@ std::string format_payment_rows(const HistoryEntry& payment, std::optional<uint3
   std::string text;
   const auto append_row = [&](const Posting& posting) {
     append_spreadsheet_row(
-        text, {format_address(payment.name.sender), std::to_string(payment.name.nonce), std::to_string(payment.height),
-               format_time(payment), operation_kind_names.at(payment.operation.index()),
-               format_party(posting.debited_account), format_party(posting.credited_account),
-               posting.amount == 0 ? "" : std::to_string(posting.amount),
-               format_reference(find_reference(payment.operation).value_or(ClientReference())),
-               payout_number ? std::to_string(*payout_number) : ""});
+        text,
+        {format_address(payment.name.sender), payment.name.nonce == no_nonce ? "" : std::to_string(payment.name.nonce),
+         std::to_string(payment.height), format_time(payment), operation_kind_names.at(payment.operation.index()),
+         format_party(posting.debited_account), format_party(posting.credited_account),
+         posting.amount == 0 ? "" : std::to_string(posting.amount),
+         format_reference(find_reference(payment.operation).value_or(ClientReference())),
+         payout_number ? std::to_string(*payout_number) : ""});
   };
   visit_postings(payment.name.sender, payment.operation, append_row);
   if (text.empty()) append_row({});
@@ -48,6 +49,30 @@ boost::json::array summarize_old_payouts(const WalletSession& session, std::span
                          {"paid_amount", session.format_amount(paid_amount)}});
   }
   return summaries;
+}
+
+Status check_payout_times(std::span<const PayoutSource> sources, const PayoutTimes& times,
+                          std::span<const OldPayout> payouts) {
+  const auto get_time = [&](uint32_t number) { return format_time(*payouts[number - 1].first_entry); };
+  for (const PayoutSource& source : sources) {
+    for (const uint32_t number : source.payout_numbers) {
+      const std::string& prefix = times.at(number);
+      if (!get_time(number).starts_with(prefix)) {
+        return make_error("payout_mismatch", "--payout states that {} first ran at {}, but payout {} began at {}",
+                          source.path.string(), prefix, number, get_time(number));
+      }
+      for (const uint32_t other : list_equal_payouts(source, number, payouts)) {
+        if (!get_time(other).starts_with(prefix) || (!prefix.empty() && prefix == get_time(other))) continue;
+        return make_error(
+            "import_ambiguous",
+            "the rows of {0} fit both payout {1} and payout {2}, so a wrong number would mark the wrong "
+            "period as paid. Give --payout {1}@TIME={0}, where TIME is when that file first ran by your "
+            "own records, in UTC, such as 2027-01 or 2027-01-31T09, and exact enough to exclude payout {2}",
+            source.path.string(), number, other);
+      }
+    }
+  }
+  return {};
 }
 
 Status write_unmatched_file(const std::filesystem::path& path, std::span<const HistoryEntry* const> payments,

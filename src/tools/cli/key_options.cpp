@@ -35,7 +35,7 @@ void add_key_options(CLI::App& command, KeyOptions& options, const std::string& 
 }
 
 Result<AttemptPlan> plan_attempt(Client& client, AccountId account_id, KeyedPayment payment, bool is_cosigner) {
-  const Result<PaymentResult> last = Payer(client, account_id).look_up_payment(payment.id);
+  const Result<PaymentResult> last = Payer(client, account_id).look_up_key(payment);
   const bool needs_proof = !is_cosigner && (payment.retries_failed || payment.replaced_attempt);
   if (!last && last.error().code == "forbidden" && !needs_proof) return AttemptPlan{{payment.id}};
   PROOFLEDGER_RETURN_IF_ERROR(last);

@@ -46,7 +46,8 @@ CommandOutput report_missing_receipt(const SubmissionRequest& request, Client& c
   if (request.idempotency_key) summary["idempotency_key"] = *request.idempotency_key;
   const boost::json::object transaction = summarize_transaction(result.transaction);
   summary.insert(transaction.begin(), transaction.end());
-  if (result.status != SubmissionStatus::before_checkpoint && error.code != "attempt_not_open") {
+  if (result.status != SubmissionStatus::before_checkpoint && error.code != "attempt_not_open" &&
+      error.code != "possible_duplicate") {
     error.message += fmt::format("; to retry without paying twice, repeat the command with {}",
                                  format_retry_options(request, result.transaction));
   }

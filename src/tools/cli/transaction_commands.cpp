@@ -192,8 +192,8 @@ Status check_complete(const TransactionDraft& draft) {
 Result<CommandOutput> submit_draft(const SubmissionRequest& request, Client& client, const Transaction& transaction) {
   PaymentResult payment;
   if (transaction.payment) {
-    payment = Payer(client, transaction.sender).submit_transaction(transaction);
-    if (!payment.error) return report_payment(request, client, payment);
+    payment = Payer(client, transaction.sender).submit_transaction(transaction, request.idempotency_key.value_or(""));
+    if (!payment.error || payment.error->code == "possible_duplicate") return report_payment(request, client, payment);
   } else {
     const Result<SubmissionResult> result =
         client.submit_and_wait(transaction).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));

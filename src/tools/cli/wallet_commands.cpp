@@ -164,7 +164,7 @@ Result<CommandOutput> report_key_status(const StatusOptions& options, const Wall
   Client& client = *session.client;
   const Result<PaymentResult> result =
       Payer(client, account_id)
-          .look_up_payment(derive_payment_id(client.get_chain().chain_id, account_id, key).value());
+          .look_up_key(make_keyed_payment(client.get_chain().chain_id, account_id, key, CancelId()).value());
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (result->status != PaymentState::unused && !result->pending_outcome) {
     boost::json::object summary = summarize_payment(key, *result);

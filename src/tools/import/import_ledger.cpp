@@ -42,6 +42,7 @@ Result<std::optional<Height>> ImportLedger::find_begin_height(Height proof_heigh
 
 Result<KeyMatches> ImportLedger::read_imported_ids(Height proof_height) {
   KeyMatches matches;
+  unmatched_ids_.clear();
   for (record_count_ = 0;;) {
     std::vector<PaymentId> ids(lookup_id_count);
     for (uint32_t index = 0; index < lookup_id_count; ++index) ids[index] = make_record_id(record_count_ + index);
@@ -52,7 +53,13 @@ Result<KeyMatches> ImportLedger::read_imported_ids(Height proof_height) {
       ++record_count_;
       const auto* import = find_kind<ImportIds>(result.receipt.transaction.operation);
       if (import == nullptr || result.status != PaymentState::applied) continue;
-      for (const ImportedId& match : import->ids) PROOFLEDGER_RETURN_IF_ERROR(matches.add_match(match, {}));
+      for (const ImportedId& match : import->ids) {
+        if (is_unmatched_id(match.id)) {
+          unmatched_ids_.insert(match.id);
+        } else {
+          PROOFLEDGER_RETURN_IF_ERROR(matches.add_match(match, {}));
+        }
+      }
     }
   }
 }

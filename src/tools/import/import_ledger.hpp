@@ -12,6 +12,8 @@ class ImportLedger {
   /// `context` must be proven before the history is read. Without `key_seed`, the object only reads.
   ImportLedger(Wallet& wallet, const std::optional<KeySeed>& key_seed, const SigningContext& context);
 
+  /// Of client/unmatched_payments.hpp, as of the last call of read_imported_ids(), whose result omits them.
+  const std::set<PaymentId>& get_unmatched_ids() const { return unmatched_ids_; }
   /// Returns the height of the wallet's begin_import, or nothing. `proof_height` is the lowest acceptable final height.
   Result<std::optional<Height>> find_begin_height(Height proof_height) const;
   /// Returns what earlier runs have imported. It precedes import_ids().
@@ -33,6 +35,7 @@ class ImportLedger {
   /// Of the final import_ids. They have consecutive reserved ids, and each is sent only after its sender has read all
   /// earlier ones, so concurrent runs cannot record contradicting matches.
   uint32_t record_count_ = 0;
+  std::set<PaymentId> unmatched_ids_;
 };
 
 }  // namespace proofledger

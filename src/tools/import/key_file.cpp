@@ -54,17 +54,18 @@ Bytes encode_stored_operation(const Operation& operation) {
 /// The transactions that may be one key's.
 struct Candidates {
   std::vector<OriginalTransaction> applied;
-  bool has_failure = false;
+  std::vector<OriginalTransaction> failures;
 
   void add_entry(const HistoryEntry& entry) {
-    has_failure |= !entry.is_applied();
+    if (!entry.is_applied()) failures.push_back(entry.name);
     if (entry.is_applied() && std::ranges::find(applied, entry.name) == applied.end()) applied.push_back(entry.name);
   }
 };
 
 class KeyMatcher {
  public:
-  explicit KeyMatcher(const WalletHistory& history) : history_(history) {
+  KeyMatcher(const WalletHistory& history, bool accepts_untagged)
+      : history_(history), accepts_untagged_(accepts_untagged) {
     for (const auto& [name, entry] : history.entries) {
       if (const auto reference = find_reference(entry.operation)) entries_by_reference_.emplace(*reference, &entry);
     }
@@ -84,8 +85,11 @@ class KeyMatcher {
       return make_error("import_ambiguous", "key {:?} matches {} payments, first {} and {}; give it the nonce of one",
                         key, applied.size(), describe_original(applied[0]), describe_original(applied[1]));
     }
+    for (const OriginalTransaction& failure : candidates.failures) matches.add_failure(failure);
+    // An import names an original by its nonce. Without one, only a cancellation keeps the key from paying.
+    if (!applied.empty() && applied.front().nonce == no_nonce) return matches.add_match({id, std::nullopt}, key);
     if (!applied.empty()) return matches.add_match({id, applied.front()}, key);
-    return candidates.has_failure ? matches.add_match({id, std::nullopt}, key) : Status();
+    return !candidates.failures.empty() ? matches.add_match({id, std::nullopt}, key) : Status();
   }
 
  private:
@@ -100,6 +104,15 @@ class KeyMatcher {
     if (row.operation && (encode_stored_operation(entry->operation) != *row.operation ||
                           row.key_tag.value_or(entry->get_key_tag()) != entry->get_key_tag())) {
       return {};
+    }
+    const bool is_untagged =
+        row.operation && !row.key_tag && find_reference(entry->operation) != derive_key_reference(row.key);
+    if (is_untagged && !accepts_untagged_) {
+      return make_error("import_ambiguous",
+                        "key {:?} reserved {}, whose transaction has its operation, but version 0.1.0 signed nothing "
+                        "that identifies the key. If another program or store sent that transaction, remove the row; "
+                        "if none sent an equal operation from this wallet, give --accept-untagged",
+                        row.key, describe_original(name));
     }
     if (row.reference && find_reference(entry->operation) != row.reference) {
       return make_error("import_ambiguous", "key {:?} has the reference {:?}, but {} has another", row.key,
@@ -132,6 +145,7 @@ class KeyMatcher {
   }
 
   const WalletHistory& history_;
+  bool accepts_untagged_;
   ReferenceIndex entries_by_reference_;
 };
 
@@ -156,7 +170,7 @@ Result<KeyList> read_key_files(const std::vector<std::filesystem::path>& files, 
 }
 
 Status match_keys(const KeyList& keys, const WalletHistory& history, KeyMatches& matches) {
-  const KeyMatcher matcher(history);
+  const KeyMatcher matcher(history, keys.accepts_untagged);
   std::vector<RowErrors> errors(keys.files.begin(), keys.files.end());
   for (const auto& [id, rows] : keys.rows_by_id) {
     if (const Status status = matcher.match_key(id, rows, matches); !status)

@@ -23,6 +23,8 @@ struct KeyRow {
 struct KeyList {
   std::vector<std::filesystem::path> files;
   std::map<PaymentId, std::vector<KeyRow>> rows_by_id;
+  /// The owner's statement that a row without a key_tag made the equal transaction at its nonce.
+  bool accepts_untagged = false;
 };
 
 Result<KeyList> read_key_files(const std::vector<std::filesystem::path>& files, const Hash& chain_id,

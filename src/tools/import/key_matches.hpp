@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "import/wallet_history.hpp"
 
 namespace proofledger {
@@ -13,10 +15,15 @@ class KeyMatches {
   /// Accepts a repetition. Fails with "import_ambiguous" if the id or the original has another match. `key` only
   /// appears in errors, and is empty for an id that the ledger has.
   Status add_match(const ImportedId& match, std::string_view key);
+  /// Records that a listed key has the failed `transaction`.
+  void add_failure(const OriginalTransaction& transaction) { failures_.emplace(transaction.sender, transaction.nonce); }
 
   const Originals& get_originals() const { return originals_; }
   /// Returns null if no id has `original`.
   const PaymentId* find_id(const OriginalTransaction& original) const;
+  bool has_key(const OriginalTransaction& transaction) const {
+    return find_id(transaction) != nullptr || failures_.contains({transaction.sender, transaction.nonce});
+  }
 
  private:
   struct Key {
@@ -27,6 +34,7 @@ class KeyMatches {
   Originals originals_;
   /// By the sender and nonce of the original.
   std::map<std::pair<AccountId, Nonce>, Key> keys_;
+  std::set<std::pair<AccountId, Nonce>> failures_;
 };
 
 /// Returns the applied transactions that moved money or opened a wallet and have no id, by sender and nonce.

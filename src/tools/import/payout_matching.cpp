@@ -167,4 +167,24 @@ Status match_payouts(std::span<const PayoutSource> sources, std::span<const OldP
   return {};
 }
 
+std::vector<uint32_t> list_equal_payouts(const PayoutSource& source, uint32_t number,
+                                         std::span<const OldPayout> payouts) {
+  std::vector<RowContent> rows;
+  source.file.rows.visit_rows(
+      [&](const PayoutRow& row) { rows.push_back(make_content({row.recipient, row.amount, row.reference})); });
+  std::ranges::sort(rows);
+  std::vector<uint32_t> numbers;
+  for (uint32_t other = 1; other <= payouts.size(); ++other) {
+    const OldPayout& payout = payouts[other - 1];
+    if (source.payout_numbers.contains(other) || payout.row_count != payouts[number - 1].row_count) continue;
+    std::vector<RowContent> payments(payout.payments.size());
+    std::ranges::transform(payout.payments, payments.begin(), [](const HistoryEntry* payment) {
+      return make_content(std::get<Transfer>(payment->operation));
+    });
+    std::ranges::sort(payments);
+    if (std::ranges::includes(rows, payments)) numbers.push_back(other);
+  }
+  return numbers;
+}
+
 }  // namespace proofledger

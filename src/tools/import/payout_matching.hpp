@@ -24,4 +24,9 @@ struct PayoutSource {
 Status match_payouts(std::span<const PayoutSource> sources, std::span<const OldPayout> payouts,
                      const WalletHistory& history, bool allows_repeats, KeyMatches& matches);
 
+/// Returns the numbers of the other payouts that have as many rows as payout `number`, and that `source` could have
+/// run too: it has a row for each of their payments.
+std::vector<uint32_t> list_equal_payouts(const PayoutSource& source, uint32_t number,
+                                         std::span<const OldPayout> payouts);
+
 }  // namespace proofledger

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "payout/payout_log.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -18,14 +20,17 @@ bool is_cosigned_by(AccountId account_id, const Operation& operation) {
   return std::ranges::find(cosignatures, account_id, &Cosignature::account_id) != cosignatures.end();
 }
 
+std::pair<AccountId, Nonce> get_entry_key(const FinalTransaction& receipt) {
+  return {receipt.transaction.sender, receipt.transaction.nonce};
+}
+
 Result<StatementClaims> read_statements(Wallet& wallet, Height first_height, Height last_height) {
   StatementClaims claims;
   if (first_height > last_height) return claims;
   const auto add_entry = [&](const OutcomeEntry& entry) {
     const OutcomeRecord& record = entry.record;
     claims.times_ms.emplace(entry.position.height, entry.ledger_time_ms);
-    if (record.outcome == Outcome::applied && record.first_nonce != no_nonce &&
-        is_cosigned_by(wallet.get_id(), entry.operation)) {
+    if (record.outcome == Outcome::applied && is_cosigned_by(wallet.get_id(), entry.operation)) {
       claims.cosigned_positions.insert(entry.position);
     }
   };
@@ -68,6 +73,7 @@ Result<FinalTransaction> fetch_cosigned_transaction(Wallet& wallet, OutcomePosit
 }  // namespace
 
 std::string describe_original(const OriginalTransaction& original) {
+  if (original.nonce == no_nonce) return fmt::format("a transaction with a key of wallet {}", original.sender);
   return fmt::format("nonce {} of wallet {}", original.nonce, original.sender);
 }
 
@@ -82,14 +88,14 @@ Status extend_history(Wallet& wallet, Height last_height, WalletHistory& history
   Result<StatementClaims> claims =
       read_statements(wallet, std::max(history.last_height + 1, history.first_cosigned_height), last_height);
   PROOFLEDGER_RETURN_IF_ERROR(claims);
-  const auto add_entry = [&](const FinalTransaction& receipt) {
+  const auto add_entry = [&](std::pair<AccountId, Nonce> key, const FinalTransaction& receipt) {
     const Transaction& transaction = receipt.transaction;
-    history.entries[{transaction.sender, transaction.nonce}] = {.name = {transaction.sender, transaction.nonce},
-                                                                .operation = transaction.operation,
-                                                                .outcome = receipt.outcome,
-                                                                .expiry_height = transaction.expiry_height,
-                                                                .height = receipt.height,
-                                                                .time_ms = claims->times_ms[receipt.height]};
+    history.entries[key] = {.name = {transaction.sender, transaction.nonce},
+                            .operation = transaction.operation,
+                            .outcome = receipt.outcome,
+                            .expiry_height = transaction.expiry_height,
+                            .height = receipt.height,
+                            .time_ms = claims->times_ms[receipt.height]};
   };
 
   const Result<NonceSet> used_nonces = wallet.prove_used_nonces({0, nonce_max});
@@ -98,16 +104,23 @@ Status extend_history(Wallet& wallet, Height last_height, WalletHistory& history
       wallet.scan_transactions(*used_nonces - history.used_nonces, [&](const FinalTransaction& receipt) {
         if (receipt.height > last_height) return;
         history.used_nonces += make_nonce_interval({receipt.transaction.nonce, get_last_nonce(receipt.transaction)});
-        if (!std::holds_alternative<CancelNonces>(receipt.transaction.operation)) add_entry(receipt);
+        if (!std::holds_alternative<CancelNonces>(receipt.transaction.operation))
+          add_entry(get_entry_key(receipt), receipt);
       }));
 
   for (const OutcomePosition& position : claims->cosigned_positions) {
     const Result<FinalTransaction> receipt = fetch_cosigned_transaction(wallet, position);
     PROOFLEDGER_RETURN_IF_ERROR(receipt);
-    if (receipt->outcome == Outcome::applied && !receipt->transaction.payment &&
-        is_cosigned_by(wallet.get_id(), receipt->transaction.operation)) {
-      add_entry(*receipt);
+    if (receipt->outcome == Outcome::applied && is_cosigned_by(wallet.get_id(), receipt->transaction.operation)) {
+      const std::pair<AccountId, Nonce> position_key(UINT32_MAX, (position.height << 32) | position.index);
+      add_entry(receipt->transaction.payment ? position_key : get_entry_key(*receipt), *receipt);
     }
+  }
+  for (auto& [name, entry] : history.entries) {
+    if (entry.time_ms != 0 || !is_log_entry(entry.name.nonce, entry.operation)) continue;
+    PROOFLEDGER_RETURN_IF_ERROR(wallet.get_client().fetch_header(entry.height).map([&](const BlockHeader& header) {
+      entry.time_ms = header.timestamp_ms;
+    }));
   }
   history.last_height = last_height;
   return {};

@@ -1,15 +1,13 @@
 #pragma once
 
-// The transactions with nonces that a wallet has sent or cosigned, from verified receipts.
+// The transactions that a wallet has sent with nonces or cosigned, from verified receipts.
 
 #include <map>
 
+#include "client/unmatched_payments.hpp"
 #include "wallet/wallet.hpp"
 
 namespace proofledger {
-
-/// Versions 0.2.0 and 0.2.1 of the SDK signed a hash of the key as the expiry height modulo 2^16.
-using KeyTag = uint16_t;
 
 struct HistoryEntry {
   OriginalTransaction name;
@@ -17,7 +15,7 @@ struct HistoryEntry {
   Outcome outcome = Outcome::applied;
   Height expiry_height = 0;
   Height height = 0;
-  /// A producer's claim, which is only displayed. It is 0 below first_cosigned_height.
+  /// A producer's claim. Below first_cosigned_height, only the entries of the payout log have one: their header's.
   uint64_t time_ms = 0;
 
   KeyTag get_key_tag() const { return static_cast<KeyTag>(expiry_height); }
@@ -31,7 +29,8 @@ struct WalletHistory {
   AccountId account_id = 0;
   /// Other senders' transactions below this height are omitted.
   Height first_cosigned_height = 1;
-  /// By sender and nonce. It has no cancellation of nonces, and of other senders only applied transactions.
+  /// By sender and nonce. It has no cancellation of nonces, and of other senders only applied transactions. One
+  /// whose sender used a key has no_nonce in its name, and is listed by its position, after all others.
   std::map<std::pair<AccountId, Nonce>, HistoryEntry> entries;
   Height last_height = 0;
   /// The wallet's nonces that were used up to last_height.

@@ -1,1 +1,1 @@
-add_module_tests(simulation fast_crypto simulation)
+add_module_tests(simulation fast_crypto simulation proofledger_client)

@@ -1,5 +1,6 @@
 #include "availability/messages.hpp"
 #include "chain/vote_tips.hpp"
+#include "simulation/scenarios/client_read.hpp"
 #include "simulation/scenarios/early_handover.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 #include "support/known_failure.hpp"
@@ -182,6 +183,16 @@ TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToB
   }
   expect_known_failure("a read omits a block that a validator has shown as final",
                        [&] { EXPECT_GE(read_height, height); });
+}
+
+TEST_F(CurrentReadTest, ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyingLeader) {
+  const ClusterMember& liar = install_faulty_leader("understate-heights");
+  const Height height = finalize_without_followers();
+  ASSERT_EQ(&cluster.get_leader(), &liar);
+  const Status status =
+      read_with_client(cluster.get_simulator(), cluster.get_chain(), get_successor(2).get_id(), height);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, testing::HasSubstr(fmt::format("but height {} is final", height)));
 }
 
 TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndAnHonestLeaderKnowToBeFinal) {

@@ -1,0 +1,95 @@
+// An import records the old payments whose keys it was not given under ids that follow from their transactions. See
+// "Unmatched payments" in docs/use/import.md.
+
+import { LedgerError } from "../errors.js";
+import { encodeValue } from "../format/codec.js";
+import { hashBytes } from "../format/hash.js";
+import { format1OperationCodec, mapCosignatures, type Operation } from "../format/operation.js";
+import type { CallScope, Session } from "../session/session.js";
+import type { FinalOutcome } from "../verification/proofs.js";
+import type { AttemptRunner } from "./attempt-runner.js";
+import { deriveReference, type Intent, matchesIntent } from "./intent.js";
+
+function deriveUnmatchedId(input: Uint8Array): string {
+  return `00000000${hashBytes("unmatched id", input).slice(0, 40)}ffffffff`;
+}
+
+/** Versions 0.2.0 and 0.2.1 signed a 16-bit tag of the key if the reference was the caller's. */
+function deriveTaggedId({ idempotencyKey, operation }: Intent): string {
+  const canonical: Operation = mapCosignatures(operation, () => []);
+  const legs = "legs" in canonical ? canonical.legs : undefined;
+  const sortedLegs = legs?.toSorted(
+    (left, right) =>
+      left.sender - right.sender ||
+      left.recipient - right.recipient ||
+      Number(BigInt(left.amount) - BigInt(right.amount)),
+  );
+  const bytes = encodeValue(format1OperationCodec, { ...canonical, legs: sortedLegs } as Operation);
+  const tag = Buffer.from(hashBytes("idempotency tag", Buffer.from(idempotencyKey)).slice(0, 4), "hex").reverse();
+  return deriveUnmatchedId(Buffer.concat([bytes, tag]));
+}
+
+/** Finds the old payment of a key that the wallet's import has left unused. The wallet must have the mode `ids`. */
+export class UnmatchedPayments {
+  #hasRecords: Promise<boolean> | undefined;
+
+  constructor(
+    private readonly session: Session,
+    private readonly accountId: number,
+    private readonly runner: AttemptRunner,
+  ) {}
+
+  /** Returns the outcome of the transaction with the reference that earlier versions derived from the key. */
+  async findOutcome(scope: CallScope, idempotencyKey: string, id: string): Promise<FinalOutcome | undefined> {
+    if (!(await this.#checkRecords(scope))) return undefined;
+    return this.#findRecord(scope, id, deriveUnmatchedId(Buffer.from(deriveReference(idempotencyKey), "hex")));
+  }
+
+  /** Returns the result of a repeated request, or undefined if `intent` is none. */
+  async findResult(scope: CallScope, intent: Intent, id: string): Promise<FinalOutcome | LedgerError | undefined> {
+    if (!(await this.#checkRecords(scope))) return undefined;
+    const { idempotencyKey, operation, hasDefaultReference } = intent;
+    const isTagged = ("reference" in operation && hasDefaultReference !== true) || operation.kind === "open_account";
+    const [result, equalResult] = await Promise.all([
+      this.findOutcome(scope, idempotencyKey, id),
+      isTagged ? this.#findRecord(scope, id, deriveTaggedId(intent)) : undefined,
+    ]);
+    const name = `idempotencyKey ${JSON.stringify(idempotencyKey)}`;
+    if (result !== undefined) {
+      if (result.outcome === "cancelled" || matchesIntent(intent, this.accountId, result.transaction)) return result;
+      return new LedgerError("idempotency_conflict", `an earlier version has paid ${name} with other fields`);
+    }
+    if (equalResult === undefined) return undefined;
+    const { outcome, transaction } = equalResult;
+    return new LedgerError(
+      "possible_duplicate",
+      `the wallet's import found no key for an equal operation with the 16-bit tag of ${name}, which ` +
+        `${outcome === "cancelled" ? "had failed" : `was applied with nonce ${transaction.nonce ?? ""}`}. ` +
+        `This request had no effect; if it is another obligation, give it another key`,
+    );
+  }
+
+  /** The key's own `id` takes precedence. */
+  async #findRecord(scope: CallScope, id: string, recordId: string): Promise<FinalOutcome | undefined> {
+    const record = await this.runner.fetchLastAttempt(scope, recordId);
+    return record !== undefined && (await this.runner.fetchLastAttempt(scope, id)) === undefined
+      ? record.result
+      : undefined;
+  }
+
+  /** The result is final, because no id can be imported in the mode `ids`. */
+  async #checkRecords(scope: CallScope): Promise<boolean> {
+    if (!(await this.session.accounts.fetchHasNonces(scope, this.accountId))) return false;
+    // The query can outlive this call, so it has its own deadline.
+    this.#hasRecords ??= this.runner
+      .fetchLastAttempt(this.session.createScope(scope.unavailableProducers), deriveUnmatchedId(Buffer.alloc(0)))
+      .then(
+        (marker) => marker !== undefined,
+        (error: unknown) => {
+          this.#hasRecords = undefined;
+          throw error;
+        },
+      );
+    return this.#hasRecords;
+  }
+}

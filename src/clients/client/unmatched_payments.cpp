@@ -1,0 +1,60 @@
+#include "client/unmatched_payments.hpp"
+
+#include "client/operation_reference.hpp"
+#include "ledger/transaction_format.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr HashDomain tag_domain("proofledger idempotency tag");
+constexpr HashDomain unmatched_id_domain("proofledger unmatched id");
+constexpr size_t time_prefix_size = 4;
+/// Above the six digits of a key's number.
+constexpr uint32_t unmatched_id_number = UINT32_MAX;
+
+/// The inputs of the three kinds of ids differ in size.
+PaymentId derive_unmatched_id(ByteSpan input) {
+  const Hash hash = hash_bytes(unmatched_id_domain, input);
+  PaymentId id;
+  std::copy_n(hash.bytes.begin(), payment_id_stem_size - time_prefix_size, id.bytes.begin() + time_prefix_size);
+  return replace_payment_number(id, unmatched_id_number);
+}
+
+}  // namespace
+
+KeyTag derive_key_tag(std::string_view key) {
+  const Hash hash = hash_bytes(tag_domain, as_byte_span(key));
+  return static_cast<KeyTag>((hash.bytes[0] << 8) | hash.bytes[1]);
+}
+
+PaymentId get_unmatched_marker_id() {
+  return derive_unmatched_id({});
+}
+
+PaymentId derive_reference_id(const ClientReference& reference) {
+  return derive_unmatched_id(reference.bytes);
+}
+
+PaymentId derive_tagged_id(const Operation& operation, KeyTag tag) {
+  Operation canonical = replace_cosignatures(operation, {});
+  if (const auto* transfer = find_kind<AtomicTransfer>(operation)) {
+    AtomicTransfer sorted{transfer->legs, transfer->reference};
+    std::ranges::sort(sorted.legs, {},
+                      [](const Leg& leg) { return std::tuple(leg.sender, leg.recipient, leg.amount); });
+    canonical = std::move(sorted);
+  }
+  Writer writer;
+  write_operation(writer, canonical, TransactionFormat::version_1);
+  writer.write(tag);
+  return derive_unmatched_id(writer.get_bytes());
+}
+
+bool is_unmatched_id(const PaymentId& id) {
+  return get_payment_number(id) == unmatched_id_number;
+}
+
+bool is_repeatable_kind(const Operation& operation) {
+  return find_reference(operation) || std::holds_alternative<OpenAccount>(operation);
+}
+
+}  // namespace proofledger

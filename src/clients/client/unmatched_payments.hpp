@@ -1,0 +1,28 @@
+#pragma once
+
+// An import cannot derive the id of an old payment whose key it was not given. It records ids that follow from the
+// transaction instead, and a payer derives the same ids from a key and its request. See docs/use/import.md.
+
+#include "ledger/transaction.hpp"
+
+namespace proofledger {
+
+/// Versions 0.2.0 and 0.2.1 of the SDK signed a hash of the key as the expiry height modulo 2^16.
+using KeyTag = uint16_t;
+
+KeyTag derive_key_tag(std::string_view key);
+
+/// Returns the id that is used if and only if the wallet has any of the following ids.
+PaymentId get_unmatched_marker_id();
+/// Identifies the transactions with `reference`, which the SDK derived from the key unless its caller gave one.
+PaymentId derive_reference_id(const ClientReference& reference);
+/// Identifies the transactions with `tag` and `operation`, whatever their currencies, cosignatures and order of legs.
+PaymentId derive_tagged_id(const Operation& operation, KeyTag tag);
+
+/// Returns true for the results of these three functions. No key has such an id.
+bool is_unmatched_id(const PaymentId& id);
+
+/// Returns true if an earlier SDK sent this kind with a key, and its repetition would have an effect.
+bool is_repeatable_kind(const Operation& operation);
+
+}  // namespace proofledger
