@@ -50,6 +50,14 @@ class WorkloadTest(ClusterTestCase):
     def test_home_links_finalize(self):
         self.assert_load_finalizes(self.workspace.start_cluster(link_profile="home"), 200, 2)
 
+    def test_distant_sites_finalize_no_faster_than_their_round_trips(self):
+        cluster = self.workspace.start_cluster(producers=4, validators=4, site_profile="global")
+        report = cluster.run_command("bench", rate=200, seconds=2, seed=4)
+        self.assertEqual(report["finalized"], 400)
+        # Each of the two vote rounds needs three of the four sites, and the nearest three span 90 ms.
+        self.assertGreaterEqual(report["latency_ms"]["p50"], 180)
+        self.assert_audit_passes(cluster)
+
     def test_archive_attests_and_serves_but_never_leads(self):
         # Three holders are the minimum, so no block finalizes without the archive's attestation.
         cluster = self.workspace.start_cluster(producers=2, archives=1)

@@ -4,7 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "net/connection_quota.hpp"
-#include "net/home_link.hpp"
+#include "net/delay_queue.hpp"
 #include "net/home_round_trip.hpp"
 #include "net/send_queue.hpp"
 #include "net/test_host.hpp"

@@ -262,6 +262,23 @@ TEST_F(TransportLinkTest, HomeLinkIsNeverFasterThanItsRoundTripAndUplink) {
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 400ms);
 }
 
+TEST_F(TransportLinkTest, DiallerAddsTheDelayBetweenSitesToBothDirections) {
+  HostOptions options = make_host_options(chain, validator_1);
+  options.emulates_home_link = true;
+  options.site_profile = SiteProfile::global;
+  TestHost validator(chain, options);
+  TestHost producer(chain, producer_0);
+  establish_link(validator, validator_1, producer, producer_0);
+  const Duration delay = (get_home_round_trip(chain.chain_id, validator_1.index) + 70ms) / 2;
+  for (const auto& [sender, receiver, receiver_id] :
+       {std::tuple(&validator, &producer, producer_0), std::tuple(&producer, &validator, validator_1)}) {
+    const auto start_time = std::chrono::steady_clock::now();
+    sender->send(receiver_id, Channel::consensus, make_test_message(1));
+    receiver->wait_for_messages(1);
+    EXPECT_GE(std::chrono::steady_clock::now() - start_time, delay);
+  }
+}
+
 TEST_F(TransportLinkTest, HomeLinkHasTheWholeRoundTripWhenTheProducerDials) {
   HostOptions options = make_host_options(chain, relay);
   options.emulates_home_link = true;

@@ -80,6 +80,7 @@ TEST_F(ConfigTest, ErrorsNameTheFileKeyAndCause) {
       {"[producer]", "unknown key producer"},
       {"example = 1", "key example must be a table"},
       {"listen_address = 'host'", "key listen_address: address \"host\" does not have the form host:port"},
+      {"site_profile = 'lunar'", "key site_profile is \"lunar\""},
       {"link_profile = 'fibre'", "key link_profile is \"fibre\""},
       {"log_level = 'all'", "key log_level is \"all\""},
       {"network_thread_count = 65", "key network_thread_count is 65, expected 0 to 64"},

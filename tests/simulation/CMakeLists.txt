@@ -1,7 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(simulation STATIC ${sources})
 target_link_libraries(simulation PUBLIC
-  faults simulator test_support proofledger_governance proofledger_producer proofledger_prover proofledger_validator)
+  faults simulator test_support proofledger_bench proofledger_governance proofledger_producer proofledger_prover
+  proofledger_validator)
 
 # Object files precede archives on the link line, so these replace the signature schemes of src/foundations/crypto.
 add_library(fast_crypto OBJECT fast_crypto/bls.cpp fast_crypto/ed25519.cpp)
@@ -17,6 +18,7 @@ if(NOT "simulation" IN_LIST PROOFLEDGER_EXCLUDED_TESTS)
 endif()
 
 add_subdirectory(degradation)
+add_subdirectory(deployment_benchmark)
 add_subdirectory(proving_benchmark)
 add_subdirectory(real_crypto)
 add_subdirectory(scenarios)

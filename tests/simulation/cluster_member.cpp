@@ -3,6 +3,7 @@
 #include "faults/epoch_fault.hpp"
 #include "history/snapshot.hpp"
 #include "membership/admission_node.hpp"
+#include "net/home_round_trip.hpp"
 #include "simulation/check.hpp"
 
 namespace proofledger {
@@ -14,6 +15,14 @@ const std::filesystem::path genesis_accounts_path = "/genesis/accounts";
 
 }  // namespace
 
+void scale_transaction_limits(ProducerSettings& settings, uint32_t scale) {
+  settings.segment_size = (settings.segment_size + scale - 1) / scale;
+  settings.unproven_transfers_max /= scale;
+  settings.tail_memory_max_mib /= scale;
+  settings.derived_tail_size_min /= scale;
+  settings.block_size_max /= scale;
+}
+
 ClusterMember::ClusterMember(SimulatedHost& member_host, const Deployment& deployment,
                              std::optional<PublicKey> identity_key)
     : host(member_host),
@@ -21,8 +30,10 @@ ClusterMember::ClusterMember(SimulatedHost& member_host, const Deployment& deplo
       key_seed_(deployment.plan.get_key_seed(
           identity_key.value_or(deployment.plan.get_last_chain().get_identity_key(get_id())))) {
   host.settings.identity_key = SigningKey(key_seed_).get_public_key();
+  host.settings.site = get_member_site(deployment.plan.get_last_chain().membership, get_id());
   install_genesis_accounts();
   if (get_id().role != NodeRole::validator) return;
+  host.settings.home_round_trip = get_home_round_trip(deployment.chain.chain_id, get_id().index);
   host.get_file_system().create_directories(data_directory);
   const Status status = Validator::initialize(host.get_file_system(), deployment.chain, make_validator_options());
   PROOFLEDGER_CHECK(status, "cannot initialize {}: {}", format_node_id(get_id()), status.error().message);

@@ -17,6 +17,9 @@ struct NodeSettings {
   ProverSettings prover;
 };
 
+/// Divides the limits that count transactions, for a load in which one transaction stands for `scale` transfers.
+void scale_transaction_limits(ProducerSettings& settings, uint32_t scale);
+
 /// What all members of a cluster are provisioned from.
 struct Deployment {
   const ChainContext& chain;

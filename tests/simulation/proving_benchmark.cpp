@@ -95,11 +95,7 @@ TestChainOptions make_chain_options(const ProvingBenchmarkOptions& options) {
 
 NodeSettings make_node_settings(const ProvingBenchmarkOptions& options) {
   NodeSettings settings{.producer = options.producer, .prover = {.thread_count = options.prover_thread_count}};
-  settings.producer.segment_size = (settings.producer.segment_size + options.scale - 1) / options.scale;
-  settings.producer.unproven_transfers_max /= options.scale;
-  settings.producer.tail_memory_max_mib /= options.scale;
-  settings.producer.derived_tail_size_min /= options.scale;
-  settings.producer.block_size_max /= options.scale;
+  scale_transaction_limits(settings.producer, options.scale);
   // A relay here sends one copy of a proof, and one in a group of 20 sends nine.
   settings.consensus.relay_uplink_kbit_s /= 9;
   return settings;

@@ -99,6 +99,14 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   return options;
 }
 
+WideAreaSettings draw_wide_area_settings(SeededRandom& random) {
+  return {.site_profile = random.draw_chance(30) ? SiteProfile::regional : SiteProfile::global,
+          .site_bits_per_second = draw_choice(random, {0, 20'000'000, 100'000'000}),
+          .site_loss_probability = draw_choice(random, {0, 0, 1, 10}) / 1000.0,
+          .has_home_links = random.draw_chance(50),
+          .home_loss_probability = draw_choice(random, {0, 0, 10}) / 1000.0};
+}
+
 /// Gives each validator its own latency, so that the choice of hubs and direct links depends on measurements.
 void draw_validator_latencies(SimulatedCluster& cluster, SeededRandom& random) {
   std::vector<std::pair<const SimulatedHost*, Duration>> latencies;
@@ -147,6 +155,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
     enable_retention(options);
   }
   if (parts.has_keys) enable_keys(options, random);
+  if (parts.forces_sites || seed % 7 == 2) options.wide_area = draw_wide_area_settings(random);
   SimulatedCluster cluster(options);
   if (random.draw_chance(30)) draw_validator_latencies(cluster, random);
   if (parts.has_answer_checker) AnswerChecker::start(cluster);

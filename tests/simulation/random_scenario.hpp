@@ -25,6 +25,8 @@ struct ScenarioParts {
   bool forces_sharding = false;
   /// Half of the load has idempotency keys, and snapshots move them to pages.
   bool has_keys = false;
+  /// Otherwise only some seeds have distant sites.
+  bool forces_sites = false;
 };
 
 /// Draws a topology, settings, a workload, membership changes and faults from `seed`, runs them, stops the faults and

@@ -23,6 +23,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
                 {options.account_count, options.keyed_account_count, options.has_importer},
                 [this] { return checker_.get_ledger().get_model().get_registry().get_generation(); }) {
   get_network().default_link_settings = options.links;
+  get_network().wide_area.settings = options.wide_area;
   get_network().add_observer([this](const SentMessage& message) {
     std::erase_if(message_triggers_, [&](const auto& trigger) {
       if (!trigger.first(message)) return false;

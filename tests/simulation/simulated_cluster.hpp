@@ -24,6 +24,7 @@ struct ClusterOptions {
   TestChainOptions chain;
   NodeSettings settings;
   LinkSettings links;
+  WideAreaSettings wide_area;
   uint32_t account_count = 64;
   uint32_t client_count = 3;
   /// Further accounts in mode `ids`. If there are any, they send half of the workload, with idempotency keys.

@@ -13,7 +13,7 @@ Workload::Workload(Simulator& simulator, const EpochPlan& plan, uint32_t client_
       next_nonces_(keyed_accounts.first_id),
       keyed_load_(chain_.chain_id, keyed_accounts, random_, std::bind_front(&Workload::submit_signed, this)) {
   for (uint32_t index = 0; index < client_count; ++index) {
-    SimulatedHost& host = simulator.add_host({NodeRole::client, index});
+    SimulatedHost& host = simulator.add_host({NodeRole::client, index}, {.site = index % site_count});
     host.start([&plan, get_generation](Runtime& runtime) {
       return std::make_unique<SimulatedClient>(runtime, plan, get_generation);
     });

@@ -31,6 +31,8 @@ class SeededRandom final : public RandomSource {
   uint64_t draw_between(uint64_t minimum, uint64_t maximum) { return minimum + draw_index(maximum - minimum + 1); }
   /// Returns true with a probability of `percent` / 100.
   bool draw_chance(unsigned percent) { return draw_index(100) < percent; }
+  /// Returns a value in [0, 1).
+  double draw_fraction() { return static_cast<double>(engine_() >> 11) * 0x1p-53; }
   Duration draw_duration(DurationRange range) {
     return Duration(draw_between(range.minimum.count(), range.maximum.count()));
   }

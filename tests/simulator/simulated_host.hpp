@@ -30,6 +30,9 @@ struct HostSettings {
   /// Whether signature_cpu_time lengthens jobs.
   bool charges_signatures = false;
   Duration wall_clock_offset{};
+  /// These two take effect through WideAreaSettings. A host in a data centre has no home_round_trip.
+  uint32_t site = 0;
+  Duration home_round_trip{};
   /// If set, a process that starts later uses the returned transport, which wraps that of the given runtime.
   std::function<std::unique_ptr<Transport>(Runtime&)> decorate_transport;
 };

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "runtime/transport.hpp"
-#include "simulator/seeded_random.hpp"
+#include "simulator/wide_area_network.hpp"
 
 namespace proofledger {
 
@@ -68,6 +68,7 @@ class SimulatedNetwork {
   const std::vector<RejectedMessage>& get_rejected_messages() const { return rejected_messages_; }
 
   LinkSettings default_link_settings;
+  WideAreaNetwork wide_area;
 
  private:
   friend class SimulatedTransport;

@@ -23,6 +23,8 @@ struct SimulatedTransport::Connection {
     Channel channel{};
     /// Null marks the end of the stream.
     SharedBytes bytes;
+    /// See LossRecovery.
+    bool has_tail_loss = false;
   };
 
   std::deque<Message> messages;
@@ -161,7 +163,8 @@ void SimulatedTransport::dial(NodeId peer) {
     target_index = *bootstrap_target_index_ % targets.size();
   }
   SimulatedHost* target = targets[target_index];
-  const Duration latency = random.draw_duration(network_.get_link_settings(host_, *target).latency);
+  const Duration latency = random.draw_duration(network_.get_link_settings(host_, *target).latency) +
+                           network_.wide_area.get_round_trip(host_, *target) / 2;
   scheduler_.schedule(handshake_message_count * latency, [this, peer, target] { complete_handshake(peer, *target); });
 }
 
@@ -247,10 +250,21 @@ void SimulatedTransport::enqueue(const SocketPointer& socket, Channel channel, S
   if (settings.bytes_per_second != 0) {
     connection.write_end_time += Duration(size * Duration::period::den / settings.bytes_per_second);
   }
-  const TimePoint arrival_time =
-      connection.write_end_time + extra_delay + simulator_.get_random().draw_duration(settings.latency);
-  connection.messages.push_back({arrival_time, channel, std::move(message)});
-  scheduler_.schedule(arrival_time - now, [this, socket] { deliver_messages(socket); });
+  const auto [transit_delay, recovery] =
+      network_.wide_area.transmit_message(*socket->peer_host, host_, size, now, simulator_.get_random());
+  const TimePoint lossless_time =
+      connection.write_end_time + extra_delay + transit_delay + simulator_.get_random().draw_duration(settings.latency);
+  const auto schedule_delivery = [&](TimePoint time) {
+    scheduler_.schedule(time - now, [this, socket] { deliver_messages(socket); });
+  };
+  if (!connection.messages.empty() && connection.messages.back().has_tail_loss) {
+    const TimePoint recovery_time =
+        lossless_time + get_fast_retransmit_delay(network_.wide_area.get_round_trip(*socket->peer_host, host_));
+    connection.messages.back().arrival_time = std::min(connection.messages.back().arrival_time, recovery_time);
+    schedule_delivery(recovery_time);
+  }
+  connection.messages.push_back({lossless_time + recovery.delay, channel, std::move(message), recovery.has_tail_loss});
+  schedule_delivery(lossless_time + recovery.delay);
 }
 
 void SimulatedTransport::deliver_messages(const SocketPointer& socket) {

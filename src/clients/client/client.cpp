@@ -90,7 +90,10 @@ Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContex
   state->settings = options.settings;
   for (const auto& [index, address] : *producers) state->addresses.push_back(address);
 
-  HostOptions host_options{.network_thread_count = options.network_thread_count};
+  HostOptions host_options{
+      .network_thread_count = options.network_thread_count,
+      .site_profile = options.site_profile,
+      .client_site = get_failure_domain_site(options.settings.preferred_failure_domain.value_or(0))};
   if (!options.producer_addresses.empty()) {
     host_options.producer_addresses = options.producer_addresses;
     host_options.bootstrap_addresses = state->addresses;

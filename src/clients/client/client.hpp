@@ -8,6 +8,7 @@
 #include "client/query_dispatcher.hpp"
 #include "client/settings.hpp"
 #include "client/submission.hpp"
+#include "net/site_profile.hpp"
 
 namespace proofledger {
 
@@ -20,6 +21,8 @@ struct ClientOptions {
   ClientSettings settings;
   /// Further "host:port" endpoints to ask for hand-overs. They override no address of the membership.
   std::vector<std::string> bootstrap_addresses;
+  /// For benchmarks: emulates the distances from the site of settings.preferred_failure_domain, or else from site 0.
+  SiteProfile site_profile = SiteProfile::none;
 };
 
 /// What a signer of format 2 needs from a final block.

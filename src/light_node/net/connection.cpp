@@ -3,7 +3,6 @@
 namespace proofledger {
 namespace {
 
-constexpr size_t socket_chunk_size = size_t{256} << 10;
 /// Reading stops while the protocol thread has this many bytes of the connection left to handle.
 constexpr size_t backlog_size_max = size_t{512} << 10;
 /// The allocator's minimum size and rounding for the payload of a received frame.
@@ -76,8 +75,10 @@ void Connection::set_state(State state) {
 }
 
 void Connection::start_stream(TcpSocket socket) {
-  stream_ = environment_.home_link ? environment_.home_link->create_stream(loop_, std::move(socket))
-                                   : create_socket_stream(std::move(socket), socket_chunk_size);
+  LinkEmulator& emulator = environment_.link_emulator;
+  const Duration site_round_trip =
+      dialled_peer_ ? emulator.get_site_round_trip(*environment_.membership.get_chain(), *dialled_peer_) : 0s;
+  stream_ = emulator.create_stream(loop_, std::move(socket), site_round_trip);
   if (dialled_peer_) stream_->set_peer_role(dialled_peer_->role);
   tls_.emplace(dialled_peer_ == bootstrap_peer ? environment_.anonymous_tls : environment_.tls,
                dialled_peer_.has_value());

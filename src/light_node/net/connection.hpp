@@ -5,7 +5,7 @@
 
 #include "net/authenticator.hpp"
 #include "net/dialler.hpp"
-#include "net/home_link.hpp"
+#include "net/link_emulator.hpp"
 #include "net/send_queue.hpp"
 #include "net/tls.hpp"
 
@@ -46,8 +46,7 @@ struct ConnectionEnvironment {
   /// For dialling `bootstrap_peer`.
   TlsContext anonymous_tls{std::nullopt};
   mutable CurrentMembership membership{chain};
-  /// Null unless the link is emulated.
-  std::unique_ptr<HomeLink> home_link;
+  mutable LinkEmulator link_emulator;
   Duration tick_interval;
   /// All connections tick at this time plus multiples of tick_interval, so the process wakes up once for all of them.
   std::chrono::steady_clock::time_point tick_origin = std::chrono::steady_clock::now();

@@ -14,6 +14,7 @@ class LinkCapacity {
  public:
   using Clock = std::chrono::steady_clock;
 
+  /// With 0, the rate is unlimited.
   explicit LinkCapacity(uint64_t bits_per_second) : bits_per_second_(bits_per_second) {}
 
   /// Reserves the link for `size` bytes of a TCP stream, and returns the time at which the last one is transmitted.
@@ -36,6 +37,8 @@ class DelayQueue {
     Duration round_trip{};
     /// The probability that one transmission of a segment is lost, below 1.
     double loss_probability = 0;
+    /// Bounds the bytes in the queue. The default exceeds the bandwidth-delay product of a home link.
+    size_t window_size = size_t{512} << 10;
   };
 
   struct Chunk {
@@ -45,7 +48,11 @@ class DelayQueue {
   };
 
   DelayQueue(LinkCapacity& capacity, const Path& path, uint64_t seed)
-      : capacity_(capacity), round_trip_(path.round_trip), is_lost_(path.loss_probability), generator_(seed) {}
+      : capacity_(capacity),
+        round_trip_(path.round_trip),
+        window_size_(path.window_size),
+        is_lost_(path.loss_probability),
+        generator_(seed) {}
 
   /// `delay` is the propagation time.
   void push_chunk(Chunk chunk, Duration delay, Clock::time_point now);
@@ -60,15 +67,13 @@ class DelayQueue {
   struct Entry {
     Chunk chunk;
     Clock::time_point arrival_time;
-    /// Set if only the retransmission timeout would recover the last segment. A later segment reveals the loss sooner.
+    /// See LossRecovery.
     bool has_tail_loss = false;
   };
 
-  Duration get_fast_retransmit_delay() const;
-  Duration get_retransmission_timeout() const;
-
   LinkCapacity& capacity_;
   Duration round_trip_;
+  size_t window_size_;
   std::bernoulli_distribution is_lost_;
   std::minstd_rand generator_;
   std::deque<Entry> entries_;

@@ -5,6 +5,7 @@
 
 #include "chain/chain_context.hpp"
 #include "net/http.hpp"
+#include "net/site_profile.hpp"
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
 
@@ -30,6 +31,10 @@ struct HostOptions {
   bool emulates_home_link = false;
   /// The share of TCP segments that the emulated link loses in each direction.
   uint32_t link_loss_percent = 0;
+  /// Delays each connection that this process dials by the round trip between its site and the peer's.
+  SiteProfile site_profile = SiteProfile::none;
+  /// Below site_count. A member's site follows from the membership.
+  uint32_t client_site = 0;
   /// An idle connection sends a keepalive at this interval. The transport's timeouts are multiples of it.
   Duration keepalive_interval = 1s;
   /// Most accepted connections that are not yet part of a link.

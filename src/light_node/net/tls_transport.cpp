@@ -2,7 +2,6 @@
 
 #include "base/assert.hpp"
 #include "base/overloaded.hpp"
-#include "net/home_round_trip.hpp"
 #include "net/message_memory.hpp"
 
 namespace proofledger {
@@ -39,12 +38,6 @@ size_t get_queued_size_max(NodeRole self, NodeRole peer) {
   return size_t{64} << 20;
 }
 
-std::unique_ptr<HomeLink> create_home_link(const ChainContext& chain, const HostOptions& options) {
-  if (!options.emulates_home_link) return nullptr;
-  return std::make_unique<HomeLink>(
-      DelayQueue::Path{get_home_round_trip(chain.chain_id, options.self.index), options.link_loss_percent / 100.0});
-}
-
 }  // namespace
 
 TlsTransport::TlsTransport(const Dependencies& dependencies, std::unique_ptr<Listener> listener)
@@ -52,7 +45,7 @@ TlsTransport::TlsTransport(const Dependencies& dependencies, std::unique_ptr<Lis
       environment_{.chain = dependencies.chain,
                    .self = options_.self,
                    .tls = TlsContext(options_.key_seed),
-                   .home_link = create_home_link(dependencies.chain, options_),
+                   .link_emulator = LinkEmulator(dependencies.chain.chain_id, options_),
                    .tick_interval = options_.keepalive_interval},
       protocol_loop_(dependencies.protocol_loop),
       client_dispatcher_(dependencies.client_dispatcher),

@@ -30,6 +30,7 @@ struct TopLevelSettings {
   std::string listen_address;
   std::string link_profile = "none";
   uint32_t link_loss_percent = 0;
+  std::string site_profile = "none";
   std::string log_level = "info";
   std::string log_file;
   uint32_t network_thread_count = expected_role == NodeRole::producer ? 2 : 0;
@@ -44,6 +45,7 @@ struct TopLevelSettings {
     visit("listen_address", listen_address);
     visit("link_profile", link_profile);
     visit("link_loss_percent", link_loss_percent, 0, link_loss_percent_max);
+    visit("site_profile", site_profile);
     visit("log_level", log_level);
     visit("log_file", log_file);
     visit("network_thread_count", network_thread_count, 0, 64);
@@ -124,6 +126,11 @@ Result<NodeConfig> convert_document(toml::table document, const std::filesystem:
     return make_error(error_code, R"(key link_loss_percent is {}, which needs link_profile = "home")",
                       values.link_loss_percent);
   }
+  const std::optional<SiteProfile> site_profile = find_site_profile(values.site_profile);
+  if (!site_profile) {
+    return make_error(error_code, R"(key site_profile is "{}", expected "none", "regional" or "global")",
+                      values.site_profile);
+  }
   PROOFLEDGER_RETURN_IF_ERROR(check_log_level(values.log_level));
   const auto resolve_optional = [&](const std::string& path) { return path.empty() ? "" : directory / path; };
   return NodeConfig{
@@ -142,6 +149,7 @@ Result<NodeConfig> convert_document(toml::table document, const std::filesystem:
       .producer_endpoints = *producer_endpoints,
       .emulates_home_link = values.link_profile == "home",
       .link_loss_percent = values.link_loss_percent,
+      .site_profile = *site_profile,
       .network_thread_count = values.network_thread_count,
       .log_level = values.log_level,
       .log_file = resolve_optional(values.log_file),

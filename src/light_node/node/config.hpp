@@ -15,6 +15,7 @@
 
 #include "base/result.hpp"
 #include "base/time.hpp"
+#include "net/site_profile.hpp"
 #include "runtime/node_id.hpp"
 
 namespace proofledger {
@@ -45,6 +46,7 @@ struct NodeConfig {
   /// True for link_profile = "home". Validators only.
   bool emulates_home_link = false;
   uint32_t link_loss_percent = 0;
+  SiteProfile site_profile = SiteProfile::none;
   uint32_t network_thread_count = 0;
   /// "debug", "info", "warning" or "error".
   std::string log_level;

@@ -39,7 +39,8 @@ HostOptions make_host_options(const NodeEnvironment& environment) {
                       .network_thread_count = config.network_thread_count,
                       .log_file = config.log_file,
                       .emulates_home_link = config.emulates_home_link,
-                      .link_loss_percent = config.link_loss_percent};
+                      .link_loss_percent = config.link_loss_percent,
+                      .site_profile = config.site_profile};
   if (config.self.role != NodeRole::producer) options.handshake_count_max = 128;
   return options;
 }

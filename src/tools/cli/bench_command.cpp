@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <iostream>
+#include <ranges>
 
 #include "base/parallel.hpp"
 #include "bench/load_run.hpp"
@@ -142,19 +143,43 @@ unsigned choose_signer_thread_count(const BenchOptions& options) {
   return options.signer_thread_count.value_or(std::min(needed_count, core_count));
 }
 
+Result<SiteProfile> load_site_profile(const ConnectionOptions& connection) {
+  // A directory with only the genesis and the keys describes no emulation.
+  const ClusterLayout layout{connection.cluster_directory};
+  if (connection.cluster_directory.empty() || !std::filesystem::exists(layout.get_description_file()))
+    return SiteProfile::none;
+  return load_cluster(connection.cluster_directory).map([](const Cluster& cluster) { return cluster.site_profile; });
+}
+
+/// Returns the failure domains over which the clients are spread. They prefer none unless the domains are distant.
+std::vector<std::optional<uint32_t>> list_client_domains(const BenchOptions& options, SiteProfile site_profile,
+                                                         const Membership& membership) {
+  if (options.failure_domain || site_profile == SiteProfile::none) return {options.failure_domain};
+  std::map<uint32_t, uint32_t> domains_by_site;
+  for (const ProducerMember& producer : membership.producers)
+    domains_by_site.emplace(get_failure_domain_site(producer.failure_domain), producer.failure_domain);
+  const auto domains = std::views::values(domains_by_site);
+  return {domains.begin(), domains.end()};
+}
+
 Result<std::vector<std::shared_ptr<Client>>> create_clients(const BenchOptions& options,
                                                             const std::shared_ptr<const ChainContext>& chain) {
-  std::vector<std::shared_ptr<Client>> clients(options.get_shard_rate() / transfers_per_second_per_client + 1);
   auto client_options = load_client_options(options.connection);
   PROOFLEDGER_RETURN_IF_ERROR(client_options);
+  const auto site_profile = load_site_profile(options.connection);
+  PROOFLEDGER_RETURN_IF_ERROR(site_profile);
+  client_options->site_profile = *site_profile;
+  const auto domains = list_client_domains(options, *site_profile, chain->membership);
+  std::vector<std::shared_ptr<Client>> clients(
+      (options.get_shard_rate() / domains.size() / transfers_per_second_per_client + 1) * domains.size());
   ClientSettings& settings = client_options->settings;
-  settings.preferred_failure_domain = options.failure_domain;
   settings.in_flight_count_max = std::max(options.in_flight_count_max / clients.size(), submit_transaction_count_max);
   settings.submission_timeout = 24h * 365;
-  for (std::shared_ptr<Client>& client : clients) {
+  for (size_t index = 0; index < clients.size(); ++index) {
+    settings.preferred_failure_domain = domains[index % domains.size()];
     auto created = Client::create(chain, *client_options);
     PROOFLEDGER_RETURN_IF_ERROR(created);
-    client = std::move(*created);
+    clients[index] = std::move(*created);
   }
   return clients;
 }

@@ -176,6 +176,11 @@ void add_creation_options(CLI::App& command, ClusterRequest& request) {
       ->check(CLI::IsMember({"dev", "reference", "stark"}));
   command.add_option("--link-profile", request.link_profile, "Emulated links of the validators (default: none)")
       ->check(CLI::IsMember({"none", "home"}));
+  command
+      .add_option_function<std::string>(
+          "--site-profile", [&request](const std::string& name) { request.site_profile = find_site_profile(name); },
+          "Emulated round trips between the failure domains (default: none)")
+      ->check(CLI::IsMember(site_profile_names));
   command.add_option("--base-port", request.base_port, "First TCP port (default: a free range)")
       ->transform(make_decimal_range(1, UINT16_MAX))
       ->type_name("N");

@@ -100,6 +100,8 @@ Result<Cluster> parse_description(const ClusterLayout& layout, const json::value
   }
   cluster.has_topology = document.as_object().contains("has_topology");
   cluster.has_salted_genesis = document.as_object().contains("has_salted_genesis");
+  if (const json::value* name = document.as_object().if_contains("site_profile"))
+    cluster.site_profile = find_site_profile(name->as_string()).value();
   // Versions before 0.3.0 wrote no mode.
   const json::value* mode_name = document.as_object().if_contains("account_mode");
   const auto account_mode = mode_name != nullptr ? parse_account_mode(mode_name->as_string()) : AccountMode::legacy;
@@ -192,6 +194,7 @@ void save_cluster(const Cluster& cluster) {
   if (cluster.has_topology) document["has_topology"] = true;
   if (cluster.has_salted_genesis) document["has_salted_genesis"] = true;
   document["account_mode"] = get_account_mode_name(cluster.account_mode);
+  if (cluster.site_profile != SiteProfile::none) document["site_profile"] = get_site_profile_name(cluster.site_profile);
   write_node_changes(cluster, document);
   replace_text_file(cluster.layout.get_description_file(), json::serialize(document) + '\n', Durability::synced);
 }

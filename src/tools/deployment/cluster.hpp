@@ -5,6 +5,7 @@
 #include "deployment/cluster_layout.hpp"
 #include "deployment/genesis_accounts.hpp"
 #include "deployment/topology.hpp"
+#include "net/site_profile.hpp"
 
 namespace proofledger {
 
@@ -24,6 +25,7 @@ struct Cluster {
   bool has_topology = false;
   /// False for a cluster that version 0.1 created.
   bool has_salted_genesis = true;
+  SiteProfile site_profile = SiteProfile::none;
   /// Of the genesis wallets.
   AccountMode account_mode = default_account_mode;
   /// Those that follow from hosts and base_port, without the retired ones, and then the added ones.

@@ -72,6 +72,7 @@ Result<OpenedCluster> plan_cluster(const ClusterLayout& layout, const ClusterReq
                                    .settings = *settings,
                                    .hosts = *hosts,
                                    .has_topology = !request.topology_file.empty(),
+                                   .site_profile = request.site_profile.value_or(SiteProfile::none),
                                    .account_mode = request.account_mode.value_or(default_account_mode),
                                    .nodes = plan_nodes(*hosts, ports->base_port)},
                        .is_new = true,
@@ -183,6 +184,10 @@ Status check_request_matches(const Cluster& cluster, const ClusterRequest& reque
   compare("--wallets", request.wallet_count, cluster.wallet_count);
   compare("--proof-profile", request.proof_profile, cluster.proof_profile);
   compare("--link-profile", request.link_profile, cluster.link_profile);
+  if (request.site_profile) {
+    compare("--site-profile", std::optional<std::string>(get_site_profile_name(*request.site_profile)),
+            get_site_profile_name(cluster.site_profile));
+  }
   if (request.account_mode) {
     compare("--account-mode", std::optional<std::string>(get_account_mode_name(*request.account_mode)),
             get_account_mode_name(cluster.account_mode));

@@ -23,6 +23,7 @@ struct ClusterRequest {
   std::optional<AccountMode> account_mode;
   std::optional<std::string> proof_profile;
   std::optional<std::string> link_profile;
+  std::optional<SiteProfile> site_profile;
   std::optional<uint16_t> base_port;
   /// Node settings of the form "TABLE.KEY=VALUE".
   std::vector<std::string> setting_overrides;

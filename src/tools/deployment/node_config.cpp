@@ -58,6 +58,8 @@ toml::table make_top_level_keys(const Cluster& cluster, const NodePlan& node) {
                      {"network_thread_count", node.network_thread_count}};
   if (node.peer_port != 0) config.insert("listen_address", node.get_listen_address());
   if (node.id.role == NodeRole::validator) config.insert("link_profile", cluster.link_profile);
+  if (cluster.site_profile != SiteProfile::none)
+    config.insert("site_profile", get_site_profile_name(cluster.site_profile));
   if (node.id.role == NodeRole::producer) {
     config.insert("genesis_accounts_file", make_relative(layout.get_genesis_accounts_file()));
     config.insert("token_registry_file", make_relative(layout.get_token_registry_file()));

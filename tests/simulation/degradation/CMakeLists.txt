@@ -1,1 +1,1 @@
-add_module_tests(degradation fast_crypto simulation proofledger_client)
+add_module_tests(degradation fast_crypto simulation)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/degradation/client_load.hpp"
+#include "simulation/client_load.hpp"
 #include "simulation/degradation/link_bottleneck.hpp"
 #include "simulation/simulated_cluster.hpp"
 

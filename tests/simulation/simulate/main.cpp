@@ -110,6 +110,7 @@ int run_program(int argc, const char* const* argv) {
                "Check answers that depend on recent blocks");
   app.add_flag("--disk-losses,!--no-disk-losses", options.parts.has_disk_loss_phase, "End with the loss of many disks");
   app.add_flag("--sharding", options.parts.forces_sharding, "Shard the history in every seed");
+  app.add_flag("--sites", options.parts.forces_sites, "Place the nodes in distant sites in every seed");
   app.add_flag("--keys", options.parts.has_keys, "Send half of the load with idempotency keys");
   try {
     app.parse(argc, argv);

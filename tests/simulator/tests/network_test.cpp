@@ -147,5 +147,54 @@ TEST_F(NetworkTest, PauseDefersMessages) {
   EXPECT_THAT(take_events(acceptor), ElementsAre("deferred"));
 }
 
+class WideAreaTest : public NetworkTest {
+ protected:
+  WideAreaTest() {
+    network.default_link_settings.latency = {};
+    dialer.settings.site = 3;
+    network.wide_area.settings.site_profile = SiteProfile::global;
+  }
+
+  /// Returns the time until the acceptor has `message_count` more messages.
+  Duration wait_for_messages(size_t message_count) {
+    const TimePoint start_time = simulator.get_time();
+    for (size_t count = 0; count < message_count; count += take_events(acceptor).size()) simulator.run_for(1ms);
+    return simulator.get_time() - start_time;
+  }
+};
+
+TEST_F(WideAreaTest, HomeLinkAddsToTheDelayBetweenSites) {
+  dialer.settings.home_round_trip = 80ms;
+  ASSERT_TRUE(send_text("first"));
+  EXPECT_EQ(wait_for_messages(1), 110ms);
+  network.wide_area.settings.has_home_links = true;
+  // With their packet headers, these bytes occupy the uplink for 12 ms.
+  ASSERT_TRUE(send_text(std::string(14480, 'x')));
+  EXPECT_EQ(wait_for_messages(1), 110ms + 40ms + 12ms);
+  acceptor.settings.home_round_trip = 40ms;
+  EXPECT_EQ(network.wide_area.get_round_trip(dialer, acceptor), 220ms + 60ms);
+}
+
+TEST_F(WideAreaTest, HostsOfOneSiteShareItsRate) {
+  SimulatedHost& neighbor = start_host(make_validator_id(1));
+  neighbor.settings.site = dialer.settings.site;
+  get_transport(neighbor).connect(acceptor.get_id());
+  EXPECT_GE(wait_for_messages(1), 2 * 220ms);
+  network.wide_area.settings.site_bits_per_second = 120'000;
+  ASSERT_TRUE(send_text(std::string(1448, 'x')));
+  ASSERT_TRUE(get_transport(neighbor).send(acceptor.get_id(), Channel::bulk, std::make_shared<Bytes>(1448)));
+  EXPECT_EQ(wait_for_messages(2), 110ms + 2 * 100ms);
+}
+
+TEST_F(WideAreaTest, PacketLossDelaysMessagesAndKeepsTheirOrder) {
+  network.wide_area.settings.site_loss_probability = 0.01;
+  std::vector<std::string> expected;
+  for (int index = 0; index < 1000; ++index) ASSERT_TRUE(send_text(expected.emplace_back(std::to_string(index))));
+  simulator.run_for(110ms + 220ms);
+  EXPECT_LT(acceptor.get_node<RecordingNode>().events.size(), expected.size());
+  simulator.run_for(10s);
+  EXPECT_EQ(take_events(acceptor), expected);
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -1,4 +1,4 @@
-#include "simulation/degradation/client_load.hpp"
+#include "simulation/client_load.hpp"
 
 #include "client/client_core.hpp"
 #include "simulation/check.hpp"
@@ -6,24 +6,27 @@
 
 namespace proofledger {
 
-ClientLoad::ClientLoad(Simulator& simulator, const ChainContext& chain, uint32_t failure_domain_count)
+ClientLoad::ClientLoad(Simulator& simulator, const ChainContext& chain, uint32_t failure_domain_count,
+                       ClientSettings settings)
     : simulator_(simulator), chain_(chain), next_nonces_(chain.genesis.account_count) {
   draw_sender_ = [&random = simulator.get_random(), &chain] {
     return static_cast<AccountId>(random.draw_chance(50) ? 0 : random.draw_index(chain.genesis.account_count));
   };
   for (uint32_t domain = 0; domain < failure_domain_count; ++domain) {
-    hosts_.push_back(&simulator.add_host({NodeRole::client, domain}));
-    hosts_.back()->start([&chain, domain](Runtime& runtime) {
-      return std::make_unique<ClientCore>(runtime, chain, ClientSettings{.preferred_failure_domain = domain});
-    });
+    hosts_.push_back(&simulator.add_host({NodeRole::client, domain}, {.site = get_failure_domain_site(domain)}));
+    settings.preferred_failure_domain = domain;
+    hosts_.back()->start(
+        [&chain, settings](Runtime& runtime) { return std::make_unique<ClientCore>(runtime, chain, settings); });
   }
 }
 
 void ClientLoad::schedule_transfers(uint32_t transfers_per_second, Duration duration) {
-  for (Duration delay{}; delay < duration; delay += Duration(1s) / transfers_per_second) {
-    simulator_.schedule(delay, [this, index = transfers_.size()] { submit_transfer(index); });
-    transfers_.push_back({.submit_time = simulator_.get_time() + delay});
-  }
+  for (Duration delay{}; delay < duration; delay += Duration(1s) / transfers_per_second) schedule_transfer(delay);
+}
+
+void ClientLoad::schedule_transfer(Duration delay) {
+  simulator_.schedule(delay, [this, index = transfers_.size()] { submit_transfer(index); });
+  transfers_.push_back({.submit_time = simulator_.get_time() + delay});
 }
 
 void ClientLoad::submit_transfer(size_t transfer_index) {
@@ -39,7 +42,9 @@ void ClientLoad::submit_transfer(size_t transfer_index) {
     transfers_[transfer_index].receipt_time = simulator_.get_time();
     transfers_[transfer_index].refusal = results.front().refusal;
   };
-  const Status status = random.draw_element(hosts_)->get_node<ClientCore>().submit({&submission, 1}, record_receipt);
+  const SimulatedHost& host = *random.draw_element(hosts_);
+  transfers_[transfer_index].site = host.settings.site;
+  const Status status = host.get_node<ClientCore>().submit({&submission, 1}, record_receipt);
   PROOFLEDGER_CHECK(status, "the client refused transfer {}: {}", transfer_index, status.error().message);
 }
 
@@ -47,10 +52,10 @@ bool ClientLoad::is_complete() const {
   return std::ranges::all_of(transfers_, [](const auto& transfer) { return transfer.receipt_time.has_value(); });
 }
 
-uint64_t ClientLoad::count_resends() const {
-  uint64_t count = 0;
-  for (const SimulatedHost* host : hosts_) count += host->get_node<ClientCore>().get_statistics().resend_count;
-  return count;
+ClientStatistics ClientLoad::sum_statistics() const {
+  ClientStatistics statistics;
+  for (const SimulatedHost* host : hosts_) statistics.merge_from(host->get_node<ClientCore>().get_statistics());
+  return statistics;
 }
 
 Duration ClientLoad::get_latency(size_t percentile, TimePoint start_time) const {

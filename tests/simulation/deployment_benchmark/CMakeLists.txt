@@ -1,0 +1,2 @@
+add_executable(proofledger-deployment-benchmark main.cpp)
+target_link_libraries(proofledger-deployment-benchmark PRIVATE fast_crypto simulation proofledger_node)
