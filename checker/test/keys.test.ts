@@ -260,10 +260,24 @@ testCorruptions({
         events.push({ kind: "signing", time_ms: 6000, transaction: signKeyed("key-6", 0, transfer) }),
       ),
     ],
+    [
+      "a later attempt of an unused key without an answer",
+      /neither a receipt/,
+      corrupt(({ events }) =>
+        events.push({ kind: "signing", time_ms: 6000, transaction: signKeyed("key-6", 2, transfer) }),
+      ),
+    ],
   ],
 });
 
 testPermittedChanges([
+  [
+    "the receipt of an applied key for its next attempt",
+    corrupt((history) => {
+      const conflict = { ...history.createResponse(4, Index.paid), status: 409 };
+      history.addSubmission("producer-1", 6000, signKeyed("key-1", 1, transfer), 409, conflict);
+    }),
+  ],
   ["the refusal of format 1 after the import", addRefusal(format1Transfer, "format_not_accepted")],
   [
     "the receipt of a later attempt for a stale worker",

@@ -59,7 +59,9 @@ class IdempotencyKeyTest(KeyCase):
 
     def test_stale_command_does_not_undo_a_correction(self):
         original = self.make_transfer(16, EXCESSIVE_AMOUNT)
-        self.assert_refused("attempt_not_open", *self.make_transfer(16, 5), replace_attempt=0)
+        output = self.try_command(*self.make_transfer(16, 5), replace_attempt=0)
+        self.assert_error(output, "attempt_not_open")
+        self.assertEqual((output["ok"], output["status"]), (False, "rejected"))
         self.assert_refused("insufficient_funds", *original)
         self.assertIn("--replace-attempt 0", self.assert_refused("idempotency_conflict", *self.make_transfer(16, 5)))
         outcome = self.run_command(*self.make_transfer(16, 5), replace_attempt=0)

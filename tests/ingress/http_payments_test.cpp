@@ -87,6 +87,28 @@ TEST_F(HttpPaymentsTest, ResubmissionOfAFailedAttemptReportsTheLaterOne) {
   expect_receipt(body, make_payment("a", 1, amount));
 }
 
+TEST_F(HttpPaymentsTest, LaterAttemptOfAnEndedKeyReportsTheLastAttemptAndIsNotToBeResubmitted) {
+  commit_block({make_payment("paid"), make_payment("failed", 0, amount_max),
+                sign_format_2({.operation = CancelId(), .payment = make_attempt("cancelled")})});
+  const std::vector<Transaction> rows{make_payment("paid", 1), make_payment("paid", 7, 2), make_payment("cancelled", 1),
+                                      make_payment("failed", 2), make_payment("unused", 1)};
+  const json::value batch = post_rows("/v1/transactions/batch", format_batch_json(rows));
+  std::vector<std::pair<std::string, bool>> results;
+  for (const json::value& row : batch.at("results").as_array())
+    results.emplace_back(summarize_result(row), row.at("resubmit").as_bool());
+  const std::vector<std::pair<std::string, bool>> expected{{"final applied applied 0", false},
+                                                           {"conflict applied 0 idempotency_conflict", false},
+                                                           {"final cancelled cancelled 0", false},
+                                                           {"refused attempt_not_open", true},
+                                                           {"refused attempt_not_open", true}};
+  EXPECT_EQ(results, expected);
+  post(make_payment("paid", 1));
+  expect_receipt(take_body(200), make_payment("paid"));
+  post(make_payment("unused", 1));
+  expect_problem(take_body(422), "attempt_not_open", true);
+  EXPECT_TRUE(lane.empty());
+}
+
 TEST_F(HttpPaymentsTest, FailureIsNotReportedWithoutACurrentState) {
   commit_block({make_payment("a", 0, amount_max)});
   holds_confirmations = true;

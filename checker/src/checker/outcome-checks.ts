@@ -1,6 +1,7 @@
 // Checks of what clients were told about their transactions.
 import type { Hex, Transaction, TransactionResponse } from "../format/api.js";
 import { isNonceUnused } from "../format/chain.js";
+import { findUsedAttempt } from "../format/payment-id.js";
 import { AMOUNT_MAX, listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
 import { listSenderUseKeys, listUseKeys } from "../format/transaction.js";
 import type { Exchange } from "../history.js";
@@ -273,8 +274,20 @@ function selectUnresolvedTransactions(observations: Observations): SignedTransac
       proofsByAccount
         .get(sender)
         ?.some(({ height, account }) => height >= Number(expiry_height) && isNonceUnused(account, BigInt(nonce)));
-    return !findDefect(signed) && !hasReceipt && !voidTransactions.has(signed) && !isProvenExpired();
+    const isVoid = voidTransactions.has(signed) || followsEndedAttempt(observations, signed);
+    return !findDefect(signed) && !hasReceipt && !isVoid && !isProvenExpired();
   });
+}
+
+/** Returns whether a receipt shows an earlier attempt of the transaction's id as applied or cancelled. */
+function followsEndedAttempt(observations: Observations, { transaction }: SignedTransaction): boolean {
+  const { sender, payment } = transaction;
+  for (let attempt = 0; payment !== undefined && attempt < payment.attempt; attempt++) {
+    const outcome = observations.findOutcome({ sender, payment: { ...payment, attempt } });
+    const used = outcome && findUsedAttempt(outcome.transaction, outcome.record.outcome, sender, payment.id);
+    if (used !== undefined && used.state !== "failed") return true;
+  }
+  return false;
 }
 
 export function checkResolution(observations: Observations, verdict: Verdict): void {

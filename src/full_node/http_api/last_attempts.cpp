@@ -6,9 +6,15 @@ namespace proofledger {
 namespace {
 
 bool needs_lookup(const RowResult& row) {
+  if (row.refusal) return row.refusal->reason == RefusalReason::attempt_not_open;
   if (!row.payment) return false;
   return row.payment->state == AttemptState::failed ||
          (row.status.transaction && find_imported_id(*row.status.transaction, row.payment->id) != nullptr);
+}
+
+bool is_id_ended(const RowResult& row) {
+  const AttemptState state = row.payment.value().state;
+  return state == AttemptState::applied || state == AttemptState::cancelled;
 }
 
 RefusalReason select_refusal(const std::optional<QueryError>& error) {
@@ -44,6 +50,8 @@ BatchResult LastAttemptLookup::take_result() {
   for (size_t index = 0; index < rows.size(); ++index) {
     const Transaction& transaction = submitted_[row_indexes_[index]];
     RowResult& row = result_.rows[row_indexes_[index]];
+    // An attempt can still open unless its id is applied or cancelled.
+    if (row.refusal && rows[index] && !is_id_ended(*rows[index])) continue;
     row = std::move(rows[index]).value_or(make_refused_row(get_transaction_key(transaction), reason));
     if (row.status.transaction == transaction) row.status.transaction.reset();
   }

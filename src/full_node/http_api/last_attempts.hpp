@@ -1,7 +1,7 @@
 #pragma once
 
-// A failed attempt does not show that its id is unpaid, and an import does not show what was paid. The response to a
-// submission therefore describes such a row by a look-up of its id.
+// A failed attempt does not show that its id is unpaid, an import does not show what was paid, and attempt_not_open
+// does not show whether the id has ended. The response to a submission describes such a row by a look-up of its id.
 
 #include "http_api/payment_lookup.hpp"
 

@@ -46,8 +46,7 @@ CommandOutput report_missing_receipt(const SubmissionRequest& request, Client& c
   if (request.idempotency_key) summary["idempotency_key"] = *request.idempotency_key;
   const boost::json::object transaction = summarize_transaction(result.transaction);
   summary.insert(transaction.begin(), transaction.end());
-  if (result.status != SubmissionStatus::before_checkpoint && error.code != "attempt_not_open" &&
-      error.code != "possible_duplicate") {
+  if (result.status != SubmissionStatus::before_checkpoint && error.code != "possible_duplicate") {
     error.message += fmt::format("; to retry without paying twice, repeat the command with {}",
                                  format_retry_options(request, result.transaction));
   }
@@ -126,8 +125,11 @@ CommandOutput report_submission(const SubmissionRequest& request, Client& client
 }
 
 CommandOutput report_payment(const SubmissionRequest& request, Client& client, const PaymentResult& result) {
-  if (result.error) return report_missing_receipt(request, client, result.receipt, *result.error);
   const std::string& key = request.idempotency_key.value();
+  // The attempt is refused before it is signed, so `result` has no submission.
+  if (result.error && result.error->code == "attempt_not_open")
+    return make_failure({{"status", "rejected"}, {"idempotency_key", key}}, *result.error);
+  if (result.error) return report_missing_receipt(request, client, result.receipt, *result.error);
   const Transaction& transaction = result.receipt.transaction;
   if (result.status == PaymentState::conflict) {
     return make_failure({{"status", "conflict"},
