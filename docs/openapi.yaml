@@ -35,8 +35,8 @@ paths:
         with another expiry height, gets the original outcome. A business failure such as `insufficient_funds` is a final
         outcome, so check `outcome` in a response with status 200.
 
-        With a `payment`, a final result is that of `getPayment`: it describes the id's last attempt, which may be later
-        than the submitted one.
+        With a `payment`, a final result is that of `getPayment`: it describes the id's last attempt, which may differ
+        from the submitted one.
       parameters:
         - {$ref: "#/components/parameters/KnownBlock"}
         - {$ref: "#/components/parameters/Wait"}

@@ -16,6 +16,9 @@ export class VerificationError extends LedgerError {
   override name = "VerificationError";
 }
 
+/** A response that no honest producer gives, however far it lags. */
+export class ByzantineError extends VerificationError {}
+
 /**
  * The chain no longer has a block that the client has verified (`chain_mismatch`), that a cursor names
  * (`cursor_invalid`) or that a saved receipt has (`receipt_lost`).
@@ -54,6 +57,14 @@ export class UnresolvedError extends LedgerError {
 
 export function toError(thrown: unknown): Error {
   return thrown instanceof Error ? thrown : new Error(String(thrown));
+}
+
+/** Returns undefined if `promise` fails with one of `codes`. */
+export function ignoreErrorCodes<Value>(promise: Promise<Value>, ...codes: string[]): Promise<Value | undefined> {
+  return promise.catch((error: unknown) => {
+    if (hasErrorCode(error, ...codes)) return undefined;
+    throw error;
+  });
 }
 
 export function hasErrorCode(error: unknown, ...codes: string[]): error is LedgerError {

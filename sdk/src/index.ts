@@ -13,6 +13,7 @@ export {
   type Transaction,
   type UnsignedTransaction,
 } from "./format/transaction.js";
+export type { Completeness } from "./history/page-reader.js";
 export type { StatementPage, StatementRange } from "./history/statement.js";
 export type { StreamedOutcome, StreamOptions } from "./history/stream.js";
 export type { AccountState, TransactionStatus } from "./session/session.js";

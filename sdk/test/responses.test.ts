@@ -3,11 +3,11 @@ import { once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 
-import { Client, Verifier } from "../src/index.js";
+import { Client, createSigner, Verifier } from "../src/index.js";
 import { Deadline } from "../src/transport/deadline.js";
 import type { Producer } from "../src/transport/producer.js";
 import { ProducerPool } from "../src/transport/producer-pool.js";
-import { createProblem, startMockProducer, withholdResponse } from "./support/mock-producer.js";
+import { createProblem, type MockRequest, startMockProducer, withholdResponse } from "./support/mock-producer.js";
 import { addRegistry, vectors } from "./support/vectors.js";
 import { getResultCode } from "./support/wallets.js";
 
@@ -77,11 +77,12 @@ test("a permanent refusal is reported only with a code that two producers gave",
   await assert.rejects(new Client({ genesis, urls }).getAccount(1), { code: "forbidden" });
 });
 
-test("one URL's permanent refusal does not end a call while the other is slower than attemptTimeoutMs", async (context) => {
-  let requestCount = 0;
-  const respondLate = () =>
-    requestCount++ < 2 ? withholdResponse() : { results: [{ status: "pending", resubmit: false }], proofs: [] };
-  const handlers = [() => createRefusal("forbidden", false), respondLate];
+test("one URL's permanent refusal does not end a call while the others are slower than attemptTimeoutMs", async (context) => {
+  const createLateHandler =
+    (requestCount = 0) =>
+    () =>
+      requestCount++ < 2 ? withholdResponse() : { results: [{ status: "pending", resubmit: false }], proofs: [] };
+  const handlers = [() => createRefusal("forbidden", false), createLateHandler(), createLateHandler()];
   const urls = await Promise.all(handlers.map((handler) => startMockProducer(context, addRegistry(handler))));
   const client = new Client({ genesis, urls, attemptTimeoutMs: 1000 });
   assert.equal(await getResultCode(client.getStatus({ sender: 1, nonce: 0n })), "pending");
@@ -107,18 +108,34 @@ test("a hedged query passes producers that never answer, and stays at those that
   }
 });
 
-for (const [timeoutMs, expected] of [
-  [2000, "timeout"],
-  [60_000, "unknown"],
-] as const) {
-  test(`one of two URLs that reports an exhausted quota is awaited for attemptTimeoutMs, with timeoutMs ${timeoutMs}`, async (context) => {
+for (const timeoutMs of [2000, 6000]) {
+  test(`one of two URLs does not answer alone while the other reports an exhausted quota, with timeoutMs ${timeoutMs}`, async (context) => {
     const handlers = [
       addRegistry(() => ({ results: [{ status: "unknown", resubmit: true }], proofs: [] })),
       () => createProblem("quota_exceeded"),
     ];
     const urls = await Promise.all(handlers.map((handler) => startMockProducer(context, handler)));
     const status = new Client({ genesis, urls, token: "token", timeoutMs }).getStatus({ sender: 1, nonce: 0n });
-    assert.equal(await getResultCode(status), expected);
+    await assert.rejects(status, { code: "answer_unconfirmed", message: /quota_exceeded.*add the URL/ });
+  });
+}
+
+for (const urlCount of [1, 2, 3]) {
+  test(`${urlCount} producers of version 0.2.1 are reported at their first response`, async (context) => {
+    const paths: string[] = [];
+    const respond = ({ path }: MockRequest) => {
+      paths.push(path);
+      const knownBlock = /known_block=([\w-]+)/.exec(path)?.[1] ?? assert.fail();
+      const detail = `known_block is "${knownBlock}", expected no parameter of that name`;
+      return { ...createRefusal("parameter_invalid", false), detail };
+    };
+    const urls = await Promise.all(Array.from({ length: urlCount }, () => startMockProducer(context, respond)));
+    const client = new Client({ genesis, urls });
+    const expected = { code: "version_unsupported", message: /0\.2\.1 or earlier, expected 0\.3\.0/ };
+    await assert.rejects(client.getAccount(1), expected);
+    const wallet = client.createWallet({ account: 1, signer: createSigner(Buffer.alloc(32)) });
+    await assert.rejects(wallet.pay({ idempotencyKey: "a", recipient: 2, minorUnits: 1n }), expected);
+    assert.ok(paths.length <= 2 * urlCount, paths.join());
   });
 }
 

@@ -19,3 +19,6 @@ receipt of the submitted attempt: its clients verify everything themselves, and 
 
 An import names its original by sender and nonce, and its owner chooses those freely. The answer has the original only if the wallet signed it. A foreign
 original gives the same answer as a missing one, also on a pruning producer, where both give `pruned`.
+
+A later attempt of an applied or cancelled id was refused as `attempt_not_open` with `resubmit: true`, although it can never open. A second, permanent refusal code would have told the
+caller nothing about the payment, so such a row gets the same look-up, and the last attempt's receipt. The refusal stays if the id can still reach that attempt.

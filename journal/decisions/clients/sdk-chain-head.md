@@ -25,5 +25,48 @@ A review then showed that three or more URLs need no such fallback, since two an
 
 One URL's permanent refusal also ended a call once the other had timed out. On a loaded machine that let a liar fail three tests, so a refusal needs two producers again.
 
-**What remains.** With two URLs, one can replay a lost chain while the other is unavailable for `attemptTimeoutMs`. The client receives the same bytes from an honest URL beside a silent one, so it must
-either trust that URL or let one silent URL block every read. Heads that a read quorum signs with the client's challenge would remove that choice; they are not built.
+## No fallback to one answer
+
+With two URLs, one could still replay a lost chain while the other was unavailable for `attemptTimeoutMs`. The same fallback served the second page of a stream, the second status of a nonce and
+the balances of a statement, with any number of URLs. The argument for it, that the client cannot tell a slow honest URL from a silent liar, only shows that it cannot answer.
+
+| Option | Verdict |
+|---|---|
+| A longer wait | The same wrong answer, later |
+| Accept any receipt above the confirmed head | Unsafe: a restore after that confirmation can have lost it. Only a transaction that the call has signed dates its block. |
+| Two answers always, or `answer_unconfirmed` | **Chosen.** It deletes the rules for when a producer counts as unavailable, and each call's set of such producers. |
+| The same for the head that a first payment is signed against | A stateless worker with two URLs could not pay while one is down. So that head may come from one of two URLs after `attemptTimeoutMs`, and confirms nothing. If it is lost, the ledger skips the transaction for its generation. |
+| Trust one URL once another's answer has failed verification | A liar can make an honest state look too low. **Chosen** only for a second query that exposes the liar: by a block that the confirmed head shows to be lost, or by a page that does not advance. |
+
+The cost: with two URLs, one outage fails every read and every repeated key. `http://host` and `http://host/` counted as two producers, and now count as one.
+
+## Lost hand-overs
+
+The suspicion was right. All answers shared one verifier, so the first URL to answer could teach it a hand-over that a restore had lost, and every honest certificate then conflicted with it.
+
+| Option | Verdict |
+|---|---|
+| Prefer the chain with the higher generation | Retired keys and one URL could replace a chain |
+| Replace the verifier's epochs once two other URLs agree | A proof that was verified under the old epochs would be judged by the views of the new ones, and could pass as current |
+| Verify each head on a fork of the verifier, and merge the fork of two compatible answers | **Chosen.** One of the two is honest. The epochs only grow. Added currencies are merged likewise, so a lost one cannot set a decimal count. |
+
+Any other response can bring a hand-over too. The client then asks for a head for up to `attemptTimeoutMs`, and rejects the hand-over if that head voids it. If no head arrives it learns the hand-over,
+because replacing a dead producer is itself one; a lost one then stops the client with an error. With two URLs a conflict stays `chain_mismatch`.
+
+## A lock of 0
+
+Rule 1 assumed that a block above the lock gets a later certificate if it survives. After `--declare-loss` the lock is 0 and no block does, so the SDK could read no earlier block. A chain of headers up to a
+current certificate would prove survival, but has up to 1.7 million headers a day. Two producers must agree on the header instead, which costs two requests for each old block.
+
+## The limit of one URL
+
+Take a run in which an honest URL answers a new client, and a later run, after more blocks or a restore, in which the URL sends the same bytes. The client's inputs are equal, so its results are. No
+signature in a response covers anything that the client chose, and a timestamp cannot replace that: a halted chain has an old one too, and a restore can follow within seconds. So a client of one
+URL either reads nothing or can be given a replay. A new payment is exempt, since its block contains the client's signature.
+
+This is a limit of what is signed, not of every protocol. A read quorum of holders could sign a client's random challenge. That adds a round between the holders and their signatures to each read, which then
+depends on a quorum that the client could ask directly by listing three URLs. It is not built, and `lost-receipts.test.ts` keeps the case as an expected failure.
+
+## Old producers
+
+A producer of 0.2.1 reports no version, and proves its registry like a new one, so a new client failed only at a later step. Its first request now has the genesis as `known_block`, which those producers refuse by name.

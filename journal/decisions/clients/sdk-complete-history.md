@@ -8,10 +8,22 @@
 | Sum an account's entries between two proven balances | Producers keep no old state trees, so only the latest balance has a proof, and a liar can add the omitted amount to the opening balance. It misses failures, and entries that cancel out. |
 | Require equal pages from two producers | Honest pages can end at different entries, and with two URLs a liar blocks every read. |
 | Take the union of two producers' proven entries | One honest producer completes any page. The second page needs receipts only if it has an entry that the first lacks. **Chosen**, together with the sums, which also work with one URL. |
-| An entry count in the account's leaf | The only proof for one URL. The section is reserved, and not built. |
+| An entry count in the account's leaf | The only proof for one URL. **Built** later, for wallets that opt in. |
 
 A stream's cursor carries the running balance, so after its first round both ends of each sum are proven. The opening balance of a first round, and both balances of a past period, need two producers that agree.
 
 A statement is now built from the verified stream, so it has receipts, and costs what a stream costs; the README has the figures. `verify: false` keeps only the sums.
 
-`omissions.test.ts` has six kinds of omission, with one, two and five URLs. Entries that cancel out at the only URL remain an expected failure.
+## One available URL
+
+The second page was skipped after `attemptTimeoutMs`, or at once if the other URLs had pruned the range, and the result looked the same.
+
+| Option | Verdict |
+|---|---|
+| Fail without a second page | **Chosen** for two or more URLs, unless the entry count covers the range |
+| Fail with one configured URL too | It breaks every such program, whose caller has chosen whom to ask. The result has `completeness: "unconfirmed"` instead. |
+| Filter the whole ledger's proven stream | Complete with one URL, but a scoped token cannot read it, and it costs every other wallet's traffic |
+| Derive a past balance from the latest proof and the entries since | Alone it proves nothing: an omitted later entry shifts the balance. With the entry count it does, if the entries before the range are read too, back to `enable_entry_count`. **Chosen** for one URL, up to 100,000 entries on each side. |
+
+A test of the count found three ways around it: a refusal of the account's proof, a summary with other heights than the query's, and cursors that never got a count. A refusal now fails a stream that knows its
+balance, the heights are checked, and a cursor has a count of 0 too, or one that is counted back from the round's proof.

@@ -2,13 +2,18 @@
 
 import { isDeepStrictEqual } from "node:util";
 
-import { VerificationError } from "../errors.js";
+import { LedgerError, VerificationError } from "../errors.js";
 import { computeBalanceChange } from "../format/statement-accounts.js";
 import type { CallScope, Session } from "../session/session.js";
 import { hedgeDelayMs } from "../transport/producer-pool.js";
 import type { Producer } from "../transport/producer.js";
 import { type OutcomeEntry, statementSummary, type StatementSummary } from "../transport/responses.js";
 import type { FinalAccount } from "../verification/proofs.js";
+
+/** Returns an account's entry count after `entry`. It is 0 until the account enables it. */
+export function countEntry(entryCount: bigint, { operation, outcome }: OutcomeEntry): bigint {
+  return entryCount > 0n || (operation.kind === "enable_entry_count" && outcome === "applied") ? entryCount + 1n : 0n;
+}
 
 /** The balance and the entry count of an account after each of its entries. */
 export class RunningBalance {
@@ -21,15 +26,24 @@ export class RunningBalance {
     public entryCount: bigint | undefined,
   ) {}
 
+  /** Whether the entry count covers every later entry. */
+  get isCounting(): boolean {
+    return (this.entryCount ?? 0n) > 0n;
+  }
+
   /** Returns the entry's change. */
   addEntry(entry: OutcomeEntry): bigint {
     if (entry.opened_account === this.accountId && this.minorUnits !== 0n) throw this.#createError(entry.height, "0");
     const change = computeBalanceChange(entry, this.accountId);
     this.minorUnits += change;
     if (this.minorUnits < 0n) throw this.#createError(entry.height, "0 or more");
-    if (this.entryCount !== undefined && (this.entryCount > 0n || entry.operation.kind === "enable_entry_count"))
-      this.entryCount++;
+    if (this.entryCount !== undefined) this.entryCount = countEntry(this.entryCount, entry);
     return change;
+  }
+
+  /** Sets an unknown entry count from the verified `account`, which follows the next `remainingCount` entries. */
+  deriveEntryCount({ entryCount }: FinalAccount, remainingCount: number): void {
+    this.entryCount ??= entryCount > remainingCount ? entryCount - BigInt(remainingCount) : 0n;
   }
 
   /** `account` is the verified state after the last entry. */
@@ -57,23 +71,42 @@ export class RunningBalance {
 
 /**
  * Returns the heights and balances of a range, up to the height of the verified `account` at most. Producers prove no
- * earlier balance, so two must agree unless only one is available. Returns undefined if they disagree.
+ * earlier balance, so two must agree, unless the pool has only one.
  */
 export async function fetchSummary(
   session: Session,
   scope: CallScope,
   account: FinalAccount,
   range: Record<string, string | number | undefined>,
-): Promise<StatementSummary | undefined> {
+): Promise<StatementSummary> {
   const request = {
     path: `/v1/accounts/${account.accountId}/statement`,
     query: { ...range, limit: 1 },
     response: statementSummary,
   };
-  const queryProducer = async (producer: Producer) => limitSummary(await producer.sendRequest(request), account);
-  const options = { answerCount: 2, hedgeDelayMs, isEqual: isDeepStrictEqual } as const;
-  const [first, ...others] = await session.pool.collectAnswers(scope, queryProducer, options);
-  return others.every((other) => isDeepStrictEqual(other, first)) ? first : undefined;
+  const queryProducer = async (producer: Producer) => {
+    const summary = limitSummary(await producer.sendRequest(request), account);
+    const hasEndTime = (range.before_time ?? range.through_date ?? range.to_time) !== undefined;
+    const toHeight = Math.min(hasEndTime ? summary.to_height : Number(range.to_height ?? Infinity), account.height);
+    const fromHeight = range.from_time === undefined ? Number(range.from_height ?? 1) : summary.from_height;
+    const expected = `${Math.min(Math.max(fromHeight, 1), toHeight + 1)} to ${toHeight}`;
+    const actual = `${summary.from_height} to ${summary.to_height}`;
+    if (actual === expected) return summary;
+    throw new VerificationError("response_invalid", `${producer.url} returned heights ${actual}, expected ${expected}`);
+  };
+  const findConflict = (left: StatementSummary, right: StatementSummary) =>
+    isDeepStrictEqual(left, right)
+      ? undefined
+      : new LedgerError(
+          "answer_unconfirmed",
+          `no two producers agree on the heights and balances of the statement of account ${account.accountId}. Add another to urls`,
+        );
+  const [summary] = await session.pool.collectAnswers(scope, queryProducer, {
+    answerCount: 2,
+    hedgeDelayMs,
+    findConflict,
+  });
+  return summary as StatementSummary;
 }
 
 /** Producers differ in their latest heights, so a range that passes the proof ends there, and is not closed. */

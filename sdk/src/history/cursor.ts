@@ -39,7 +39,7 @@ export function formatCursor({ height, index, hashPrefix, generation, account }:
     hashPrefix,
     generation === "0" ? undefined : `g${generation}`,
     account && `a${account.id}-b${account.balance}`,
-    account?.entryCount ? `e${account.entryCount}` : undefined,
+    account?.entryCount === undefined ? undefined : `e${account.entryCount}`,
   ];
   return parts.filter((part) => part !== undefined).join("-");
 }

@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
-import { VerificationError } from "../errors.js";
+import { ByzantineError, VerificationError } from "../errors.js";
 import { listPostings } from "../format/operation.js";
 import type { OutcomeRecord, Receipt } from "../format/receipt.js";
 import { listStatementAccounts } from "../format/statement-accounts.js";
@@ -104,7 +104,10 @@ function findPageEnd(
     end = getNextPosition(entry);
   }
   if (entries.length === 0 && next.height <= lastHeight)
-    throw createPageError(producer, `an empty page below height ${lastHeight + 1}`);
+    throw new ByzantineError(
+      "response_invalid",
+      `${producer.url} returned an empty page below height ${lastHeight + 1}`,
+    );
   return next.height > end.height ? { height: Math.min(next.height, lastHeight + 1), index: 0 } : end;
 }
 

@@ -1,3 +1,4 @@
+import { ignoreErrorCodes } from "../errors.js";
 import type { Header } from "../format/chain.js";
 import type { CallScope, Session } from "../session/session.js";
 import { PageLimit } from "../transport/page-limit.js";
@@ -13,7 +14,16 @@ export interface ReaderOptions {
   signal?: AbortSignal;
 }
 
-export type Page = Omit<OutcomePage, "producer">;
+/**
+ * What shows that no entry is omitted. `proven`: the headers, or the account's entry count. `confirmed`: two producers.
+ * `unconfirmed`: at most the sum of the balances, because the client has one URL or `verify` is false, or because the
+ * check of the entry count follows a later page.
+ */
+export type Completeness = "proven" | "confirmed" | "unconfirmed";
+
+export interface Page extends Omit<OutcomePage, "producer"> {
+  completeness: Completeness;
+}
 
 /** A producer proves at least this many headers with one certificate. */
 const headerCountMax = 1024;
@@ -24,7 +34,6 @@ const headerCountMax = 1024;
  */
 export class PageReader {
   readonly #pageLimit: PageLimit;
-  readonly #unavailableProducers = new Set<Producer>();
   /** Consecutive and verified. */
   #headers: Header[] = [];
 
@@ -38,15 +47,18 @@ export class PageReader {
   /** Each query of a stream has its own timeout. */
   createScope(): CallScope {
     this.options.signal?.throwIfAborted();
-    return this.session.createScope(this.#unavailableProducers, undefined, this.options.signal);
+    return this.session.createScope(undefined, this.options.signal);
   }
 
-  /** Returns the entries from `start` to before `end`, which is above `start` and at most the block after `lastHeight`. */
-  readPage(start: Position, lastHeight: number): Promise<Page> {
-    if (!this.options.verify) return this.#fetchPage(start, lastHeight, (page) => page);
-    return this.options.account === undefined
-      ? this.#readLedgerPage(start, lastHeight)
-      : this.#readAccountPage(start, lastHeight);
+  /**
+   * Returns the entries from `start` to before `end`, which is above `start` and at most the block after `lastHeight`. With
+   * `isCounted`, the caller checks them against a proven entry count, so it does not depend on a second producer.
+   */
+  async readPage(start: Position, lastHeight: number, isCounted = false): Promise<Page> {
+    if (!this.options.verify)
+      return { ...(await this.#fetchPage(start, lastHeight, (page) => page)), completeness: "unconfirmed" };
+    if (this.options.account !== undefined) return this.#readAccountPage(start, lastHeight, isCounted);
+    return { ...(await this.#readLedgerPage(start, lastHeight)), completeness: "proven" };
   }
 
   #fetchPage(start: Position, lastHeight: number, check: (page: OutcomePage) => OutcomePage): Promise<OutcomePage> {
@@ -63,7 +75,7 @@ export class PageReader {
     );
   }
 
-  async #readAccountPage(start: Position, lastHeight: number): Promise<Page> {
+  async #readAccountPage(start: Position, lastHeight: number, isCounted: boolean): Promise<Page> {
     const { pool } = this.session;
     const first = await this.#fetchPage(start, lastHeight, (page) => page);
     const formatPosition = ({ height, index }: Position) => `${height}-${index}`;
@@ -71,12 +83,13 @@ export class PageReader {
     const listOmitted = ({ entries }: OutcomePage) =>
       entries.filter((entry) => comparePositions(entry, first.end) < 0 && !positions.has(formatPosition(entry)));
     const scope = this.createScope();
-    const second = await pool.runSecondQuery(scope, first.producer, async (other) => {
+    const secondQuery = pool.runSecondQuery(scope, first.producer, async (other) => {
       const page = await this.#queryPage(scope, other, start, lastHeight, false);
       return listOmitted(page).length === 0 ? page : this.#queryPage(scope, other, start, lastHeight, true);
     });
+    const second = await (isCounted ? ignoreErrorCodes(secondQuery, "answer_unconfirmed") : secondQuery);
     replaceUnconfirmedTimes(first.entries, second?.entries);
-    if (second === undefined) return first;
+    if (second === undefined) return { ...first, completeness: "unconfirmed" };
     const omitted = listOmitted(second);
     replaceUnconfirmedTimes(omitted);
     const end = comparePositions(second.end, first.end) < 0 ? second.end : first.end;
@@ -88,10 +101,11 @@ export class PageReader {
         .sort(comparePositions),
       end,
       hashPrefixes: new Map([...second.hashPrefixes, ...first.hashPrefixes]),
+      completeness: "confirmed",
     };
   }
 
-  async #readLedgerPage(start: Position, lastHeight: number): Promise<Page> {
+  async #readLedgerPage(start: Position, lastHeight: number): Promise<Omit<Page, "completeness">> {
     if (this.#findHeader(start.height) === undefined)
       this.#headers = await this.#fetchHeaders(start.height, lastHeight);
     const pageStart = this.#skipFinishedBlocks(start);
@@ -106,10 +120,8 @@ export class PageReader {
     if (unproven[0] !== undefined) {
       const [scope, unprovenStart] = [this.createScope(), unproven[0]];
       const querySecond = (other: Producer) => this.#queryPage(scope, other, unprovenStart, pageLastHeight, false);
-      replaceUnconfirmedTimes(
-        unproven,
-        (await this.session.pool.runSecondQuery(scope, page.producer, querySecond))?.entries,
-      );
+      const secondQuery = this.session.pool.runSecondQuery(scope, page.producer, querySecond);
+      replaceUnconfirmedTimes(unproven, (await ignoreErrorCodes(secondQuery, "answer_unconfirmed"))?.entries);
     }
     return page;
   }

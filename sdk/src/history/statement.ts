@@ -1,14 +1,14 @@
-import { LedgerError, LostBlockError } from "../errors.js";
+import { ignoreErrorCodes, LedgerError, LostBlockError } from "../errors.js";
 import { type FieldTypes, validateFields } from "../format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import type { Session } from "../session/session.js";
 import type { StatementSummary } from "../transport/responses.js";
 import { FinalBlock } from "../verification/chain-head.js";
 import type { FinalAccount } from "../verification/proofs.js";
-import { fetchSummary, RunningBalance } from "./balances.js";
+import { countEntry, fetchSummary, RunningBalance } from "./balances.js";
 import type { Position } from "./cursor.js";
 import type { ProvenEntry } from "./outcome-page.js";
-import { PageReader } from "./page-reader.js";
+import { type Completeness, PageReader } from "./page-reader.js";
 
 /** Each end is a height or a time. Heights and `fromTime` are inclusive. */
 export interface StatementRange {
@@ -39,6 +39,8 @@ export interface StatementPage extends StatementSummary {
   entries: { entry: ProvenEntry; change: string; balance: string }[];
   /** Absent on the last page. */
   next_cursor?: string;
+  /** Of the entries up to this page. On the last page, it also applies to both balances. */
+  completeness: Completeness;
 }
 
 const rangeFields: FieldTypes<StatementRange> = {
@@ -53,8 +55,8 @@ const rangeFields: FieldTypes<StatementRange> = {
   verify: ["boolean"],
 };
 const pageSizeMax = 10_000;
-/** Honest producers disagree if a period closes between their answers. */
-const summaryRoundCount = 2;
+/** The most entries before its range, and after it, that a statement reads to reach a proven entry count. */
+const outerEntryCountMax = 100_000;
 
 export async function* readStatement(
   session: Session,
@@ -73,31 +75,59 @@ export async function* readStatement(
       ? await fetchStatementFields(session, reader, accountId, range)
       : deriveStatementFields(accountId, range.between, range);
   if (range.between !== undefined) await confirmStates(session, reader, range.between);
-  const balance = new RunningBalance(
-    accountId,
-    fields.from_height,
-    BigInt(fields.opening_balance),
-    fields.from_height <= 1 ? 0n : range.between?.[0].entryCount,
-  );
+  const endsAtProof = fields.to_height === closing.height;
+  // Without a second producer, only the entry count of the proof shows that an earlier range and its balances are right.
+  const readsToProof =
+    verify && session.pool.producerCount === 1 && closing.entryCount > 0n && closing.entryCount <= outerEntryCountMax;
+  let entryCount = fields.from_height <= 1 ? 0n : range.between?.[0].entryCount;
+  if (readsToProof)
+    entryCount ??= await ignoreErrorCodes(
+      fetchEntryCount(reader, fields.from_height - 1),
+      "pruned",
+      "before_checkpoint",
+    );
+  const balance = new RunningBalance(accountId, fields.from_height, BigInt(fields.opening_balance), entryCount);
+  const isCounted = verify && balance.isCounting && (endsAtProof || readsToProof);
+  let completeness: Completeness = verify && session.pool.producerCount > 1 ? "confirmed" : "unconfirmed";
   // A page waits for its successor, so that the last one follows the check of the closing balance.
   let entries: StatementPage["entries"] = [];
-  let position: Position = { height: Math.max(fields.from_height, 1), index: 0 };
-  while (position.height <= fields.to_height) {
-    const page = await reader.readPage(position, fields.to_height);
-    if (page.entries.length > 0) {
-      if (entries.length > 0)
-        yield { ...fields, entries, next_cursor: `${position.height}-${position.index}-${fields.to_height}` };
-      entries = page.entries.map((entry) => ({
-        entry,
-        change: String(balance.addEntry(entry)),
-        balance: String(balance.minorUnits),
-      }));
-    }
-    position = page.end;
+  for await (const { start, ...page } of readPages(reader, fields.from_height, fields.to_height, isCounted)) {
+    if (page.completeness === "unconfirmed") completeness = "unconfirmed";
+    if (page.entries.length === 0) continue;
+    if (entries.length > 0)
+      yield { ...fields, entries, completeness, next_cursor: `${start.height}-${start.index}-${fields.to_height}` };
+    entries = page.entries.map((entry) => ({
+      entry,
+      change: String(balance.addEntry(entry)),
+      balance: String(balance.minorUnits),
+    }));
   }
   balance.checkClosingBalance(fields.to_height, BigInt(fields.closing_balance));
-  if (fields.to_height === closing.height) balance.checkEntryCount(closing);
-  yield { ...fields, entries };
+  if (isCounted) {
+    for await (const page of readPages(reader, Math.max(fields.from_height, fields.to_height + 1), closing.height))
+      for (const entry of page.entries) balance.addEntry(entry);
+    balance.checkClosingBalance(closing.height, closing.balanceMinorUnits);
+  }
+  if (isCounted || endsAtProof) balance.checkEntryCount(closing);
+  yield { ...fields, entries, completeness: isCounted ? "proven" : completeness };
+}
+
+async function* readPages(reader: PageReader, firstHeight: number, lastHeight: number, isCounted = false) {
+  for (let start: Position = { height: Math.max(firstHeight, 1), index: 0 }; start.height <= lastHeight;) {
+    const page = await reader.readPage(start, lastHeight, isCounted);
+    yield { ...page, start };
+    start = page.end;
+  }
+}
+
+/** Returns the entry count after `lastHeight`, or undefined above `outerEntryCountMax` entries. An omission only lowers it. */
+async function fetchEntryCount(reader: PageReader, lastHeight: number): Promise<bigint | undefined> {
+  let [entryCount, readCount] = [0n, 0];
+  for await (const { entries } of readPages(reader, 1, lastHeight)) {
+    entryCount = entries.reduce(countEntry, entryCount);
+    if ((readCount += entries.length) > outerEntryCountMax) return undefined;
+  }
+  return entryCount;
 }
 
 function deriveStatementFields(
@@ -157,15 +187,12 @@ async function fetchStatementFields(session: Session, reader: PageReader, accoun
     // eslint-disable-next-line @typescript-eslint/no-deprecated -- The option is implemented here.
     to_time: formatTime(range.toTime),
   };
-  for (let round = 0; round < summaryRoundCount; round++) {
-    const scope = reader.createScope();
-    const account = await session.fetchAccount(scope, accountId, scope.startTimeMs);
-    const summary = await fetchSummary(session, reader.createScope(), account, query);
-    if (summary !== undefined)
-      return { fields: { account_id: accountId, currency: account.currency, ...summary }, closing: account };
-  }
-  throw new LedgerError(
-    "answer_unconfirmed",
-    `no two producers agree on the heights and balances of the statement of account ${accountId}. Add another to urls`,
-  );
+  const fetchAccount = () => session.fetchAccount(reader.createScope(), accountId, performance.now());
+  const fetchFields = async (closing: FinalAccount) => {
+    const summary = await fetchSummary(session, reader.createScope(), closing, query);
+    return { fields: { account_id: accountId, currency: closing.currency, ...summary }, closing };
+  };
+  // Honest producers disagree if a period closes between their answers.
+  const result = await ignoreErrorCodes(fetchFields(await fetchAccount()), "answer_unconfirmed");
+  return result ?? fetchFields(await fetchAccount());
 }

@@ -1,11 +1,11 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { hasErrorCode, LedgerError } from "../errors.js";
+import { ignoreErrorCodes, LedgerError } from "../errors.js";
 import { defineResponse } from "../format/codec.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
+import { anyTimeMs } from "../session/chain-tracker.js";
 import type { Session } from "../session/session.js";
-import { isHistoryUnavailable } from "../transport/retry.js";
 import { getGenerationNumber } from "../verification/chain-head.js";
 import type { FinalAccount } from "../verification/proofs.js";
 import { fetchSummary, RunningBalance } from "./balances.js";
@@ -19,7 +19,7 @@ import {
   type Position,
 } from "./cursor.js";
 import { createStreamQuery, type ProvenEntry } from "./outcome-page.js";
-import { PageReader } from "./page-reader.js";
+import { type Completeness, PageReader } from "./page-reader.js";
 
 export interface StreamOptions {
   /** The `cursor` of the last processed outcome. The default is the start of the chain. */
@@ -39,6 +39,8 @@ export interface StreamOptions {
 export interface StreamedOutcome extends ProvenEntry {
   /** Resumes the stream after this outcome, at any producer. It names the block, and has the balance of `account`. */
   cursor: string;
+  /** Whether an outcome can be missing between the previous one and this. */
+  completeness: Completeness;
 }
 
 const streamFields: FieldTypes<StreamOptions> = {
@@ -67,6 +69,7 @@ class OutcomeStream {
   readonly #accountId: number | undefined;
   readonly #cursor: Cursor | undefined;
   readonly #reader: PageReader;
+  readonly #isVerified: boolean;
   #position: Position;
   /** The account's balance at `#position`, if it is known. */
   #balance: bigint | undefined;
@@ -77,6 +80,7 @@ class OutcomeStream {
     private readonly session: Session,
     { cursor, fromHeight, account, verify = true, signal }: StreamOptions,
   ) {
+    this.#isVerified = verify;
     if (cursor !== undefined && fromHeight !== undefined)
       throw new LedgerError("option_invalid", "options has both cursor and fromHeight");
     if (fromHeight !== undefined && !(Number.isSafeInteger(fromHeight) && fromHeight >= 0)) {
@@ -134,7 +138,15 @@ class OutcomeStream {
         ? undefined
         : new RunningBalance(this.#accountId as number, start.height, this.#balance, this.#entryCount);
     while (this.#position.height <= lastHeight) {
-      const { entries, end, hashPrefixes } = await this.#reader.readPage(this.#position, lastHeight);
+      const isCounted = this.#isVerified && account !== undefined && balance?.isCounting === true;
+      const { entries, end, hashPrefixes, ...page } = await this.#reader.readPage(
+        this.#position,
+        lastHeight,
+        isCounted,
+      );
+      const completeness = isCounted && end.height > lastHeight ? "proven" : page.completeness;
+      // The cursors of a round's last page can count back from its proof.
+      if (end.height > lastHeight && account !== undefined) balance?.deriveEntryCount(account, entries.length);
       const generation = getGenerationNumber(this.session.tracker.getHead());
       const outcomes = entries.map((entry) => {
         balance?.addEntry(entry);
@@ -144,7 +156,7 @@ class OutcomeStream {
           balance: balance.minorUnits,
           entryCount: balance.entryCount,
         };
-        return { ...entry, cursor: formatCursor({ ...cursor, account: accountFields }) };
+        return { ...entry, cursor: formatCursor({ ...cursor, account: accountFields }), completeness };
       });
       if (end.height > lastHeight && account !== undefined) {
         balance?.checkClosingBalance(lastHeight, account.balanceMinorUnits);
@@ -162,22 +174,19 @@ class OutcomeStream {
   async #fetchAccount(): Promise<FinalAccount | undefined> {
     if (this.#accountId === undefined) return undefined;
     // The round has just fetched the head.
-    return this.session.fetchAccount(this.#reader.createScope(), this.#accountId, 0).catch((error: unknown) => {
-      if (hasErrorCode(error, "unknown_account", "forbidden")) return undefined;
-      throw error;
-    });
+    const query = this.session.fetchAccount(this.#reader.createScope(), this.#accountId, anyTimeMs);
+    // With a known balance, the account exists and was readable, so such a refusal would only disable the checks.
+    return this.#balance === undefined ? ignoreErrorCodes(query, "unknown_account", "forbidden") : query;
   }
 
   /** Without an agreed balance, the first round relies on the two producers' entries alone. */
   async #fetchOpeningBalance(account: FinalAccount): Promise<bigint | undefined> {
     const { height } = this.#position;
-    const summary = await fetchSummary(this.session, this.#reader.createScope(), account, {
+    const query = fetchSummary(this.session, this.#reader.createScope(), account, {
       from_height: height,
       to_height: height,
-    }).catch((error: unknown) => {
-      if (isHistoryUnavailable(error)) return undefined;
-      throw error;
     });
+    const summary = await ignoreErrorCodes(query, "pruned", "answer_unconfirmed");
     return summary && BigInt(summary.opening_balance);
   }
 

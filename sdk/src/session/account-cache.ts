@@ -4,6 +4,7 @@ import { formatAddress } from "../format/text.js";
 import { Deadline } from "../transport/deadline.js";
 import { limitTime } from "../transport/retry.js";
 import { type FinalAccount, findDecimalCount, getDecimalCount } from "../verification/proofs.js";
+import { anyTimeMs } from "./chain-tracker.js";
 import type { CallScope, Session } from "./session.js";
 
 export interface WalletCurrency {
@@ -24,8 +25,6 @@ interface Entry {
 }
 
 const entryCountMax = 10_000;
-/** The start of the process, which every head satisfies. */
-const anyTimeMs = 0;
 
 /** What never changes: an account's currency, and its mode once that is `ids`. Concurrent calls share a query. */
 export class AccountCache {
@@ -87,7 +86,7 @@ export class AccountCache {
     if (cached !== undefined && cached.timeMs >= timeMs) return cached.account;
     if (this.#entries.size >= entryCountMax) this.#entries.clear();
     // The query can outlive the call that started it, so it has its own deadline.
-    const queryScope = { ...scope, deadlines: [new Deadline(this.session.timeoutMs), ...scope.deadlines] };
+    const queryScope = { deadlines: [new Deadline(this.session.timeoutMs), ...scope.deadlines] };
     const account = this.session.fetchAccount(queryScope, accountId, timeMs);
     const entry = { timeMs, account: account.then(selectCachedFields) };
     this.#entries.set(accountId, entry);

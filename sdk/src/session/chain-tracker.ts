@@ -1,14 +1,29 @@
-import { LedgerError, LostBlockError, VerificationError } from "../errors.js";
-import { type FinalityProof, finalityProofCodec } from "../format/chain.js";
+import {
+  ByzantineError,
+  ignoreErrorCodes,
+  LedgerError,
+  LostBlockError,
+  toError,
+  VerificationError,
+} from "../errors.js";
+import { type FinalityProof, finalityProofCodec, hashHeader } from "../format/chain.js";
 import { defineResponse } from "../format/codec.js";
 import { registryProofCodec } from "../format/registry.js";
 import { Batcher } from "../transport/batcher.js";
+import { Deadline } from "../transport/deadline.js";
 import { hedgeDelayMs, type ProducerPool } from "../transport/producer-pool.js";
 import { type Producer, RefusalError } from "../transport/producer.js";
 import type { QueryScope } from "../transport/query-run.js";
 import { handoverPage } from "../transport/responses.js";
 import { isHistoryUnavailable } from "../transport/retry.js";
-import { type ChainHead, FinalBlock, findLowestLock, isCertificateVoid } from "../verification/chain-head.js";
+import {
+  type ChainHead,
+  FinalBlock,
+  findLowestLock,
+  getGenerationNumber,
+  isCertificateVoid,
+  omitUnlockedGenerations,
+} from "../verification/chain-head.js";
 import type { ChainVerifier, HandoverSource } from "../verification/chain-verifier.js";
 import type { FinalOutcome } from "../verification/proofs.js";
 import { type FinalRegistry, verifyRegistryProof } from "../verification/registry.js";
@@ -21,6 +36,8 @@ interface HeadRequest {
 /** One producer's verified registry. */
 interface HeadAnswer extends ChainHead {
   registry: FinalRegistry;
+  /** A fork of the client's verifier, with that producer's hand-overs. */
+  chain: ChainVerifier;
   /** The client's block, if that producer has proved another one at its height. */
   replacedBlock?: FinalBlock;
 }
@@ -32,6 +49,9 @@ export interface SigningTime {
 }
 
 export const hashPrefixLength = 16;
+const confirmedHashCountMax = 10_000;
+/** The start of the process. A head for this time can be a replay, so it only serves to sign a transaction. */
+export const anyTimeMs = 0;
 
 /**
  * Follows the highest block that the client has verified, the head. A certificate stays valid after a restore has lost its
@@ -44,6 +64,11 @@ export class ChainTracker {
   /** The head is at or above every block that was final at this time. */
   #currentTimeMs = -Infinity;
   #mismatch: LostBlockError | undefined;
+  #firstHeadQuery: Promise<void> | undefined;
+  /** One of the deadlines of the last query for the head. */
+  #queryDeadline: Deadline | undefined;
+  /** By height and generation, what `fetchBlock` has returned to `acceptBlock`. */
+  readonly #confirmedHashes = new Map<string, string>();
   readonly #batcher = new Batcher(
     { batchSizeMax: Infinity, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
     (requests: HeadRequest[]) => this.#serveRequests(requests),
@@ -52,7 +77,9 @@ export class ChainTracker {
   constructor(
     private readonly chain: ChainVerifier,
     private readonly pool: ProducerPool,
-  ) {}
+  ) {
+    chain.checkNewHandover = (finality) => this.#checkNewHandover(finality);
+  }
 
   get mismatch(): LostBlockError | undefined {
     return this.#mismatch;
@@ -65,18 +92,41 @@ export class ChainTracker {
   }
 
   /** Returns the `known_block` parameter, with which a producer on another chain refuses a request. */
-  formatKnownBlock(block = this.getHead().block): string {
-    return `${block.height}-${block.hash.slice(0, hashPrefixLength)}`;
+  formatKnownBlock({ height, hash }: Pick<FinalBlock, "height" | "hash"> = this.getHead().block): string {
+    return `${height}-${hash.slice(0, hashPrefixLength)}`;
   }
 
   /**
-   * Returns a head that is at or above every block that was final at `timeMs`. Unless it has one, it asks two producers,
+   * Returns a head that is at or above every block that was final at `timeMs`. Unless it has one, it needs two producers,
    * since one can replay an old or lost state.
    */
   async fetchHead(scope: QueryScope, timeMs = performance.now()): Promise<ChainHead> {
-    if (this.#currentTimeMs < timeMs && this.#mismatch === undefined)
-      await this.#batcher.processItem({ scope, timeMs });
+    if (this.#currentTimeMs >= timeMs || this.#mismatch !== undefined) return this.getHead();
+    for (const deadline of scope.deadlines) deadline.blockingDeadline = this.#queryDeadline;
+    if (timeMs === anyTimeMs && this.pool.producerCount === 2)
+      await (this.#firstHeadQuery ??= this.#fetchFirstHead(scope).finally(() => (this.#firstHeadQuery = undefined)));
+    else await this.#batcher.processItem({ scope, timeMs });
     return this.getHead();
+  }
+
+  /** Lets a new client pay new keys while one of two URLs is unavailable: a lost chain's generation voids the signature. */
+  async #fetchFirstHead(scope: QueryScope): Promise<void> {
+    const latest = await this.#collectHeads(scope, this.pool.attemptTimeoutMs);
+    if (this.#head !== undefined) return;
+    this.chain.mergeFork(latest.chain);
+    this.#head = { block: latest.block, generations: latest.generations };
+    this.#registry = latest.registry;
+    this.#currentTimeMs = anyTimeMs;
+  }
+
+  /** A lost hand-over would invalidate every later certificate, so one producer's is checked against a current head. */
+  async #checkNewHandover(finality: FinalityProof): Promise<void> {
+    const deadline = new Deadline(this.pool.attemptTimeoutMs);
+    const query = deadline.limitPromise(this.fetchHead({ deadlines: [deadline] }));
+    await ignoreErrorCodes(query, "timeout", "answer_unconfirmed");
+    const block = new FinalBlock(finality);
+    if (this.#isLost(block, this.getHead()))
+      throw new VerificationError("handover_invalid", `a restore has lost the hand-over of block ${block.height}`);
   }
 
   async fetchRegistry(scope: QueryScope): Promise<FinalRegistry> {
@@ -97,7 +147,11 @@ export class ChainTracker {
     // A later view can be that of a recovery.
     if (block.hasLaterView(this.getHead().block)) await this.fetchHead(scope);
     const head = this.getHead();
-    this.#rejectLostBlock(producer, block, head);
+    this.#rejectLostBlock(producer, block, omitUnlockedGenerations(head));
+    if (isCertificateVoid(this.chain, block, head.generations)) {
+      if ((await this.#fetchConfirmedHash(scope, block.height)) === block.hash) return block;
+      throw createLostError(producer, block.height);
+    }
     if (block.contradicts(head.block)) throw this.#recordMismatch(head.block);
     if (block.height > head.block.height) this.#head = { ...head, block };
     return block;
@@ -130,92 +184,71 @@ export class ChainTracker {
   }
 
   /** Returns a verified proof whose headers start at `firstHeight`, and may end before or after `lastHeight`. */
-  async fetchHeaders(producer: Producer, firstHeight: number, lastHeight: number): Promise<FinalityProof> {
+  async fetchHeaders(
+    producer: Producer,
+    firstHeight: number,
+    lastHeight: number,
+    chain = this.chain,
+  ): Promise<FinalityProof> {
     const query = { from_height: firstHeight, to_height: lastHeight };
     const finality = await producer.sendRequest({ path: "/v1/headers", query, response: finalityProofCodec });
-    const { height } = await this.chain.verifyFinality(finality, createHandoverSource(producer));
+    const { height } = await chain.verifyFinality(finality, createHandoverSource(producer));
     if (Number(height) === firstHeight) return finality;
     throw new VerificationError("response_invalid", `${producer.url} returned header ${height} for ${firstHeight}`);
   }
 
   /** Returns the block at `height` on the chain of `head`. */
-  fetchBlock(scope: QueryScope, height: number, head = this.getHead()): Promise<FinalBlock> {
-    return this.pool.runQuery(scope, (producer) => this.#queryBlock(producer, height, head), hedgeDelayMs);
+  async fetchBlock(scope: QueryScope, height: number, head = this.getHead()): Promise<FinalBlock> {
+    const lockedHead = omitUnlockedGenerations(head);
+    const query = (producer: Producer) => this.#queryBlock(producer, height, lockedHead);
+    const answerCount = lockedHead.generations.length < head.generations.length ? 2 : 1;
+    const findConflict = (left: FinalBlock, right: FinalBlock) =>
+      left.hash === right.hash
+        ? undefined
+        : new LedgerError("answer_unconfirmed", `no two producers agree on block ${height}. Add another to urls`);
+    const [block] = await this.pool.collectAnswers(scope, query, { answerCount, hedgeDelayMs, findConflict });
+    return block as FinalBlock;
   }
 
-  async #queryBlock(producer: Producer, height: number, head: ChainHead): Promise<FinalBlock> {
-    const block = new FinalBlock(await this.fetchHeaders(producer, height, height));
-    this.#rejectLostBlock(producer, block, head);
+  async #fetchConfirmedHash(scope: QueryScope, height: number): Promise<string> {
+    const key = `${height}-${getGenerationNumber(this.getHead())}`;
+    const hash = this.#confirmedHashes.get(key) ?? (await this.fetchBlock(scope, height)).hash;
+    if (this.#confirmedHashes.size >= confirmedHashCountMax) this.#confirmedHashes.clear();
+    this.#confirmedHashes.set(key, hash);
+    return hash;
+  }
+
+  async #queryBlock(producer: Producer, height: number, head: ChainHead, chain = this.chain): Promise<FinalBlock> {
+    const block = new FinalBlock(await this.fetchHeaders(producer, height, height, chain));
+    this.#rejectLostBlock(producer, block, head, chain);
     return block;
   }
 
   /** Rejects the replay of a block that the client has not accepted, which must not stop it. */
-  #rejectLostBlock(producer: Producer, block: FinalBlock, head: ChainHead): void {
-    if (this.#isLost(block, head)) throw createLostError(producer, block.height);
+  #rejectLostBlock(producer: Producer, block: FinalBlock, head: ChainHead, chain = this.chain): void {
+    if (this.#isLost(block, head, chain)) throw createLostError(producer, block.height);
   }
 
-  #isLost(block: FinalBlock, head: ChainHead): boolean {
+  /** `chain` has verified `block`. */
+  #isLost(block: FinalBlock, head: ChainHead, chain = this.chain): boolean {
     return (
-      isCertificateVoid(this.chain, block, head.generations) ||
+      isCertificateVoid(chain, block, head.generations) ||
       (head.block.hasLaterView(block) && head.block.contradicts(block))
     );
   }
 
   async #serveRequests(requests: HeadRequest[]): Promise<undefined[]> {
     const scopes = [...new Set(requests.flatMap(({ scope, timeMs }) => (this.#currentTimeMs < timeMs ? scope : [])))];
-    if (scopes.length > 0 && this.#mismatch === undefined) {
-      const unavailableProducers = new Set(
-        this.pool
-          .listProducers()
-          .filter((producer) => scopes.every((scope) => scope.unavailableProducers?.has(producer))),
-      );
-      await this.#updateHead({ deadlines: scopes.flatMap(({ deadlines }) => deadlines), unavailableProducers });
-      for (const scope of scopes)
-        for (const producer of unavailableProducers) scope.unavailableProducers?.add(producer);
-    }
+    if (scopes.length > 0 && this.#mismatch === undefined)
+      await this.#updateHead({ deadlines: scopes.flatMap(({ deadlines }) => deadlines) });
     return requests.map(() => undefined);
   }
 
   async #updateHead(scope: QueryScope): Promise<void> {
-    const [startTimeMs, startHead] = [performance.now(), this.#head];
-    const lowerProducers = new Set<Producer>();
-    const queryProducer = async (producer: Producer) => {
-      const answer = await this.#queryHead(producer, startHead);
-      if (startHead === undefined || answer.replacedBlock !== undefined || this.#isLost(startHead.block, answer))
-        return answer;
-      this.#rejectLostBlock(producer, answer.block, startHead);
-      // A current state is below a final block only until the holders release that block, unless it is lost.
-      const hasWaited = performance.now() - startTimeMs >= this.pool.attemptTimeoutMs;
-      if (hasWaited && answer.block.height < startHead.block.height) lowerProducers.add(producer);
-      if (lowerProducers.size >= Math.min(2, this.pool.listProducers().length))
-        throw this.#recordMismatch(startHead.block);
-      checkHeight(producer, answer.block, startHead.block.height);
-      return answer;
-    };
-    let answers: HeadAnswer[];
-    try {
-      // Of three producers, two answer although one is faulty.
-      const requiresSecondAnswer = this.pool.listProducers().length > 2;
-      answers = await this.pool.collectAnswers(scope, queryProducer, {
-        answerCount: 2,
-        requiresSecondAnswer,
-        hedgeDelayMs,
-      });
-      // One answer can have brought the hand-over that another contradicts.
-      for (const { block } of answers) this.chain.checkEpochEnd(block.finality);
-    } catch (error) {
-      if (!(error instanceof VerificationError) || error.code !== "chain_mismatch") throw error;
-      const lastHandover = startHead && this.chain.listHandovers(startHead.block.finality).at(-1);
-      if (lastHandover !== undefined) this.reportConflict(lastHandover.finality);
-      throw (this.#mismatch ??= new LostBlockError("chain_mismatch", error.message, undefined));
-    }
-    const [latest] = answers
-      .filter(({ block }) => !answers.some((other) => this.#isLost(block, other)))
-      .sort((left, right) => right.block.height - left.block.height);
-    // A generation voids its own chain's certificate if the known hand-overs are those of a lost chain.
-    if (latest === undefined) throw this.#recordMismatch((answers[0] as HeadAnswer).block);
-    const replacedBlock = answers.find((answer) => answer.replacedBlock)?.replacedBlock;
-    await this.#confirmHead(scope, latest, replacedBlock);
+    const startTimeMs = performance.now();
+    const latest = await this.#collectHeads(scope);
+    this.chain.mergeFork(latest.chain);
+    await this.#confirmHead(scope, latest, latest.replacedBlock);
     // A receipt can have advanced the head since the query.
     const block =
       this.#head !== undefined && this.#head.block.height > latest.block.height ? this.#head.block : latest.block;
@@ -224,17 +257,50 @@ export class ChainTracker {
     this.#currentTimeMs = Math.max(this.#currentTimeMs, startTimeMs);
   }
 
+  /** Returns the later of two answers whose hand-overs agree, with the `replacedBlock` of either. */
+  async #collectHeads(scope: QueryScope, confirmationTimeoutMs?: number): Promise<HeadAnswer> {
+    const [startTimeMs, startHead] = [performance.now(), this.#head];
+    this.#queryDeadline = scope.deadlines[0];
+    const lowerProducers = new Set<Producer>();
+    const queryProducer = async (producer: Producer) => {
+      const answer = await this.#queryHead(producer, startHead);
+      if (startHead === undefined || answer.replacedBlock !== undefined || this.#isLost(startHead.block, answer))
+        return answer;
+      this.#rejectLostBlock(producer, answer.block, startHead, answer.chain);
+      // A current state is below a final block only until the holders release that block, unless it is lost.
+      const hasWaited = performance.now() - startTimeMs >= this.pool.attemptTimeoutMs;
+      if (hasWaited && answer.block.height < startHead.block.height) lowerProducers.add(producer);
+      if (lowerProducers.size >= Math.min(2, this.pool.producerCount)) throw this.#recordMismatch(startHead.block);
+      checkHeight(producer, answer.block, startHead.block.height);
+      return answer;
+    };
+    let answers: HeadAnswer[];
+    try {
+      const options = { answerCount: 2, hedgeDelayMs, findConflict: findHeadConflict, confirmationTimeoutMs } as const;
+      answers = await this.pool.collectAnswers(scope, queryProducer, options);
+    } catch (error) {
+      if (!(error instanceof VerificationError) || error.code !== "chain_mismatch") throw error;
+      const lastHandover = startHead && this.chain.listHandovers(startHead.block.finality).at(-1);
+      if (lastHandover !== undefined) this.reportConflict(lastHandover.finality);
+      throw (this.#mismatch ??= new LostBlockError("chain_mismatch", error.message, undefined));
+    }
+    const [latest] = answers
+      .filter(({ block, chain }) => !answers.some((other) => this.#isLost(block, other, chain)))
+      .sort((left, right) => right.block.height - left.block.height);
+    // A generation voids its own chain's certificate if the known hand-overs are those of a lost chain.
+    if (latest === undefined) throw this.#recordMismatch((answers[0] as HeadAnswer).block);
+    return { ...latest, replacedBlock: answers.find((answer) => answer.replacedBlock)?.replacedBlock };
+  }
+
   async #queryHead(producer: Producer, head: ChainHead | undefined): Promise<HeadAnswer> {
+    const chain = this.chain.createFork();
     let replacedBlock: FinalBlock | undefined;
-    const requestRegistry = (block?: FinalBlock) =>
-      producer.sendRequest({
-        path: "/v1/registry",
-        query: { known_block: block && this.formatKnownBlock(block) },
-        response: registryProofCodec,
-      });
-    const proof = await requestRegistry(head?.block).catch(async (error: unknown) => {
+    const requestRegistry = (knownBlock?: string) =>
+      producer.sendRequest({ path: "/v1/registry", query: { known_block: knownBlock }, response: registryProofCodec });
+    const knownBlock = this.formatKnownBlock(head?.block ?? { height: 0, hash: hashHeader(chain.genesisHeader) });
+    const proof = await requestRegistry(knownBlock).catch(async (error: unknown) => {
       if (head === undefined || !(error instanceof RefusalError) || error.code !== "chain_mismatch") throw error;
-      if ((await this.#queryBlock(producer, head.block.height, head)).hash === head.block.hash) {
+      if ((await this.#queryBlock(producer, head.block.height, head, chain)).hash === head.block.hash) {
         throw new VerificationError(
           "response_invalid",
           `${producer.url} denied block ${head.block.height}, and proved it`,
@@ -243,8 +309,8 @@ export class ChainTracker {
       replacedBlock = head.block;
       return requestRegistry();
     });
-    const registry = await verifyRegistryProof(this.chain, proof, createHandoverSource(producer));
-    return { block: new FinalBlock(proof.finality), generations: registry.generations, registry, replacedBlock };
+    const registry = await verifyRegistryProof(chain, proof, createHandoverSource(producer));
+    return { block: new FinalBlock(proof.finality), generations: registry.generations, registry, chain, replacedBlock };
   }
 
   /** Throws unless the chain of `latest` has the head. */
@@ -284,8 +350,18 @@ export class ChainTracker {
   }
 }
 
-function createLostError(producer: Producer, height: number): VerificationError {
-  return new VerificationError("proof_invalid", `${producer.url} proved block ${height}, which a restore has lost`);
+function findHeadConflict(left: HeadAnswer, right: HeadAnswer): Error | undefined {
+  try {
+    left.chain.checkCompatibility(right.chain, left.block.finality);
+    right.chain.checkCompatibility(left.chain, right.block.finality);
+    return undefined;
+  } catch (error) {
+    return toError(error);
+  }
+}
+
+function createLostError(producer: Producer, height: number): ByzantineError {
+  return new ByzantineError("proof_invalid", `${producer.url} proved block ${height}, which a restore has lost`);
 }
 
 function checkHeight(producer: Producer, { height }: FinalBlock, heightMin: number): void {

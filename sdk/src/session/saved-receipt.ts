@@ -18,7 +18,11 @@ export async function confirmReceipt(session: Session, json: unknown): Promise<F
   const isAboveChain =
     block.height > head.block.height && (laterGenerations.length > 0 || head.block.contradicts(block));
   if (!isAboveChain && (await session.tracker.fetchBlock(scope, block.height)).hash === block.hash) return outcome;
-  const lastCommonHeight = findLowestLock(laterGenerations);
+  // A lost generation has taken its lock with it, and format 1 does not name its generation.
+  const { generation } = outcome.transaction;
+  const isGenerationKept = generation === "0" || head.generations.some(({ number }) => number === generation);
+  const lockHeight = findLowestLock(laterGenerations);
+  const lastCommonHeight = isGenerationKept || lockHeight === undefined ? lockHeight : 0;
   if (lastCommonHeight === undefined) session.tracker.reportConflict(block.finality);
   const cause =
     lastCommonHeight === undefined

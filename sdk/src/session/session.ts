@@ -62,9 +62,9 @@ export class Session {
     this.#statusPageLimit = new PageLimit(statusRowCountMax, pool.attemptTimeoutMs);
   }
 
-  createScope(unavailableProducers = new Set<Producer>(), progress?: BatchProgress, signal?: AbortSignal): CallScope {
+  createScope(progress?: BatchProgress, signal?: AbortSignal): CallScope {
     const deadline = new Deadline(this.timeoutMs, progress, signal);
-    return { deadlines: [deadline], unavailableProducers, startTimeMs: deadline.startTimeMs };
+    return { deadlines: [deadline], startTimeMs: deadline.startTimeMs };
   }
 
   /** The result is at or above every block that was final at `timeMs`, and every block that the client has verified. */
@@ -90,7 +90,7 @@ export class Session {
   async fetchNonceStatuses(scope: CallScope, keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
     const results: TransactionStatus[] = [];
     while (results.length < keys.length) {
-      const pageScope = this.createScope(scope.unavailableProducers);
+      const pageScope = this.createScope();
       await this.tracker.fetchHead(pageScope, scope.startTimeMs);
       const { producer, page, statuses } = await this.#runPagedQuery(
         pageScope,
@@ -199,6 +199,7 @@ export class Session {
     keys: readonly PaymentKey[],
     hasNoEarlierKeys = false,
   ): Promise<TransactionStatus[]> {
+    if (keys.length > 0) await this.tracker.fetchHead(scope, scope.startTimeMs);
     // The mode is read first, so that the ids include the whole import.
     const modes = new Map<number, AccountMode>();
     for (const accountId of new Set(keys.map((key) => key.accountId))) {
@@ -206,7 +207,7 @@ export class Session {
     }
     const statuses: TransactionStatus[] = [];
     while (statuses.length < keys.length) {
-      const pageScope = this.createScope(scope.unavailableProducers);
+      const pageScope = this.createScope();
       for (const { isUsed, used, isPending } of await this.fetchPaymentPage(
         pageScope,
         keys,

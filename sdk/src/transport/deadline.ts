@@ -14,6 +14,11 @@ export class Deadline {
   lastError: Error | undefined;
   /** A failure that the call is checking, and that it reports instead of a timeout. */
   pendingError: Error | undefined;
+  /** The running queries that have one answer, and wait for a second. */
+  readonly unconfirmedQueries = new Set<{ createUnconfirmedError(): Error }>();
+
+  /** That of another call, whose query must end before this call's query starts. */
+  blockingDeadline: Deadline | undefined;
 
   constructor(
     readonly timeoutMs: number,
@@ -48,6 +53,8 @@ export class Deadline {
 
   createTimeoutError(): Error {
     if (this.pendingError !== undefined) return this.pendingError;
+    const [query] = [...this.unconfirmedQueries, ...(this.blockingDeadline?.unconfirmedQueries ?? [])];
+    if (query !== undefined) return query.createUnconfirmedError();
     const detail = this.lastError === undefined ? "" : `; the last failure was: ${this.lastError.message}`;
     return new LedgerError("timeout", `no verified answer within ${this.timeoutMs} ms${detail}`, {
       cause: this.lastError,

@@ -19,8 +19,14 @@ export class ProducerPool {
     if (!Array.isArray(urls) || urls.length === 0)
       throw new LedgerError("option_invalid", "urls is not a list of URLs");
     this.attemptTimeoutMs = options.attemptTimeoutMs;
-    this.#producers = [...new Set<string>(urls)].map((url) => new Producer(url, options));
+    // Two spellings of one URL must not confirm each other.
+    const producers = urls.map((url: string) => new Producer(url, options));
+    this.#producers = [...new Map(producers.map((producer) => [producer.url, producer])).values()];
     this.#rotateProducers(randomInt(this.#producers.length));
+  }
+
+  get producerCount(): number {
+    return this.#producers.length;
   }
 
   listProducers(): Producer[] {
@@ -60,7 +66,7 @@ export class ProducerPool {
     return answer as Value;
   }
 
-  /** Returns the answer of a producer other than `firstProducer`, or undefined if all of those are unavailable. */
+  /** Returns the answer of a producer other than `firstProducer`, or undefined if the pool has no other or another is exposed as the liar. */
   async runSecondQuery<Value>(
     scope: QueryScope,
     firstProducer: Producer,

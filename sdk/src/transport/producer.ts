@@ -92,6 +92,14 @@ export class Producer {
     const json = parseJsonText(content, path);
     if (statusCode === 200 || statusCode === 202) return request.response.parse(json, path);
     const problem = problemParser.parse(json, path);
+    // Every first request has `known_block`, which version 0.3.0 has added.
+    if (
+      problem.code === "parameter_invalid" &&
+      /^known_block .* expected no parameter of that name/.test(problem.detail)
+    ) {
+      const message = `${this.url} runs proofledger 0.2.1 or earlier, expected 0.3.0 or later. Upgrade the cluster, or use the SDK of its version`;
+      throw new RefusalError("version_unsupported", message, false);
+    }
     const message = `${this.url}: ${problem.detail.slice(0, 500)}`;
     throw new RefusalError(problem.code, message, problem.retryable, problem.retry_after_ms);
   }

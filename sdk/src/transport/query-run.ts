@@ -1,4 +1,4 @@
-import { hasErrorCode, LostBlockError, toError, VerificationError } from "../errors.js";
+import { ByzantineError, hasErrorCode, LedgerError, LostBlockError, toError, VerificationError } from "../errors.js";
 import type { Deadline } from "./deadline.js";
 import type { ProducerPool } from "./producer-pool.js";
 import type { Producer } from "./producer.js";
@@ -8,36 +8,33 @@ import { FailureLog, isPermanent, waitBeforeRetry } from "./retry.js";
 export interface QueryScope {
   /** The query is repeated until all of them have expired. There is at least one. */
   deadlines: readonly Deadline[];
-  /** Producers that have failed to confirm an answer in this call. They are asked again, but not awaited. */
-  unavailableProducers?: Set<Producer>;
 }
 
 /** Includes the verification of the response. */
 export type Query<Value> = (producer: Producer) => Promise<Value>;
 
 export interface QueryOptions<Value> {
-  /** With 2, the query ends with one answer only if every other producer is unavailable. */
+  /** With 2, one answer suffices only if the pool has one producer. Otherwise the query fails with `answer_unconfirmed`. */
   answerCount: 1 | 2;
-  /** With it, one answer never suffices. */
-  requiresSecondAnswer?: boolean;
-  /** Its answer is known, and counts as one. */
+  /** Its answer is known, and counts as one. It suffices if all others fail, and one of them is exposed as the liar. */
   firstProducer?: Producer;
   /** Without it, the next producer is asked only after a failure. */
   hedgeDelayMs?: number;
-  /** With it, two answers suffice only if they are equal. */
-  isEqual?: (left: Value, right: Value) => boolean;
+  /** With it, two answers suffice only if it returns no error for them. */
+  findConflict?: (left: Value, right: Value) => Error | undefined;
+  /** With it, one answer suffices after this time, unless another conflicts with it. The caller must not report it. */
+  confirmationTimeoutMs?: number;
 }
-
-const transientRefusalCodes = ["quota_exceeded", "not_ready", "overloaded"];
 
 /** Sends one query to as many producers as it takes, and repeats it at each that fails. */
 export class QueryRun<Value> {
   readonly #answers: Value[] = [];
   /** In order of preference. */
   readonly #unaskedProducers: Producer[];
-  readonly #unansweredProducers: Set<Producer>;
-  readonly #startTimesMs = new Map<Producer, number>();
   readonly #failures: FailureLog;
+  readonly #answerCountMin: number;
+  readonly #startTimeMs = performance.now();
+  #conflict: Error | undefined;
   #activeCount = 0;
   #settlement: { resolve(answers: Value[]): void; reject(error: Error): void } | undefined;
 
@@ -48,16 +45,16 @@ export class QueryRun<Value> {
     private readonly options: QueryOptions<Value>,
   ) {
     this.#unaskedProducers = pool.listProducers().filter((producer) => producer !== options.firstProducer);
-    this.#unansweredProducers = new Set(this.#unaskedProducers);
+    this.#answerCountMin = Math.min(options.answerCount, this.pool.producerCount);
     this.#failures = pool.createFailureLog();
   }
 
-  /** Returns the answers that end the query; with `isEqual`, two equal ones, or all if none are. */
+  /** Returns the answers that end the query, without that of `firstProducer`. */
   collectAnswers(): Promise<Value[]> {
     return new Promise((resolve, reject) => {
       this.#settlement = { resolve, reject };
-      for (let count = this.#getAnswerCount(); count < this.options.answerCount; count++) this.#askNextProducer();
-      this.#checkCompletion();
+      if (this.#getAnswerCount() === this.#answerCountMin) resolve([]);
+      for (let count = this.#getAnswerCount(); count < this.#answerCountMin; count++) this.#startNextProducer();
     });
   }
 
@@ -70,14 +67,15 @@ export class QueryRun<Value> {
   }
 
   #askNextProducer(): void {
-    if (this.#settlement === undefined || (this.#startTimesMs.size >= this.options.answerCount && this.#isExpired()))
-      return;
+    if (this.#settlement !== undefined && !this.#isExpired()) this.#startNextProducer();
+  }
+
+  #startNextProducer(): void {
     const producer = this.#unaskedProducers.shift();
     if (producer !== undefined) void this.#askProducer(producer);
   }
 
   async #askProducer(producer: Producer): Promise<void> {
-    this.#startTimesMs.set(producer, performance.now());
     this.#activeCount++;
     let isReplaced = false;
     const replaceProducer = () => {
@@ -92,23 +90,22 @@ export class QueryRun<Value> {
       clearTimeout(hedgeTimer);
       this.#checkCompletion();
       if (error === undefined) {
-        if (this.options.isEqual !== undefined && this.#answers.length > 1) this.#askNextProducer();
+        if (this.#conflict !== undefined) this.#askNextProducer();
         break;
       }
       replaceProducer();
       if (this.#settlement !== undefined) await waitBeforeRetry(error, isPermanent(error) ? Infinity : failureCount);
       if (this.#settlement === undefined || this.#isExpired()) break;
     }
-    if (--this.#activeCount === 0) this.#settlement?.reject(this.#createTimeoutError());
+    if (--this.#activeCount === 0) this.#settle(this.#createFinalError());
   }
 
   async #runAttempt(producer: Producer): Promise<Error | undefined> {
     try {
       this.pool.checkOpen();
-      this.#answers.push(await this.query(producer));
-      this.#unansweredProducers.delete(producer);
+      const answer = await this.query(producer);
       this.#failures.errors.delete(producer);
-      this.scope.unavailableProducers?.delete(producer);
+      if (this.#settlement !== undefined) this.#addAnswer(answer);
       return undefined;
     } catch (thrown) {
       const error = toError(thrown);
@@ -119,64 +116,67 @@ export class QueryRun<Value> {
     }
   }
 
+  #addAnswer(answer: Value): void {
+    for (const earlier of this.#answers) {
+      const conflict = this.options.findConflict?.(earlier, answer);
+      if (conflict === undefined) this.#settle([earlier, answer]);
+      this.#conflict ??= conflict;
+    }
+    this.#answers.push(answer);
+    if (this.#conflict === undefined && this.#getAnswerCount() >= this.#answerCountMin) this.#settle([answer]);
+  }
+
   #checkCompletion(): void {
     if (this.#settlement === undefined) return;
-    const answers = this.#findSufficientAnswers();
-    if (answers !== undefined) {
-      this.#settle(answers);
-    } else if (this.#getAnswerCount() === 0) {
-      const refusal = this.#failures.findConfirmedRefusal();
+    const refusal = this.#failures.findConfirmedRefusal();
+    if (this.#getAnswerCount() === 0) {
       if (refusal !== undefined) this.#settle(refusal);
-    } else if (this.#areOthersUnavailable()) {
-      for (const producer of this.#unansweredProducers) this.scope.unavailableProducers?.add(producer);
-      // A conflicting certificate is overruled only by two producers.
-      const conflict = [...this.#failures.errors.values()].find(
-        (error) => error instanceof VerificationError && error.code === "chain_mismatch",
-      );
-      if (conflict !== undefined || this.options.requiresSecondAnswer !== true)
-        this.#settle(conflict ?? [...this.#answers]);
+      return;
+    }
+    const errors = [...this.#failures.errors.values()];
+    const haveOthersFailed = this.options.firstProducer !== undefined && errors.length + 1 === this.pool.producerCount;
+    if (haveOthersFailed && errors.some((error) => error instanceof ByzantineError)) {
+      this.#settle([]);
+      return;
+    }
+    const refusalCount = errors.filter(isPermanent).length;
+    const canOthersAnswer = this.#getAnswerCount() + refusalCount < this.pool.producerCount;
+    const { confirmationTimeoutMs } = this.options;
+    if (confirmationTimeoutMs !== undefined && this.#findConflict() === undefined) {
+      // A timer can fire a millisecond early on this clock.
+      const hasWaited = performance.now() - this.#startTimeMs + 1 >= confirmationTimeoutMs;
+      if (hasWaited || !canOthersAnswer) this.#settle([...this.#answers]);
+    } else if (!canOthersAnswer) {
+      this.#settle(refusal ?? this.#createFinalError());
+    } else {
+      for (const deadline of this.scope.deadlines) deadline.unconfirmedQueries.add(this);
     }
   }
 
-  #findSufficientAnswers(): Value[] | undefined {
-    const { answerCount, isEqual } = this.options;
-    if (this.#getAnswerCount() < answerCount) return undefined;
-    if (isEqual === undefined) return [...this.#answers];
-    const latest = this.#answers.at(-1) as Value;
-    const equalAnswers = this.#answers.filter((answer) => isEqual(answer, latest));
-    return equalAnswers.length >= answerCount ? equalAnswers : undefined;
+  /** Returns the conflict of two answers, or of a certificate with the known hand-overs. */
+  #findConflict(): Error | undefined {
+    const isConflict = (error: Error) => error instanceof VerificationError && error.code === "chain_mismatch";
+    return this.#conflict ?? [...this.#failures.errors.values()].find(isConflict);
   }
 
-  #areOthersUnavailable(): boolean {
-    // One such refusal can be a lie. Of two, one is true, and its producer answers later.
-    const errors = [...this.#failures.errors.values()];
-    if (errors.filter((error) => hasErrorCode(error, ...transientRefusalCodes)).length > 1) return false;
-    return [...this.#unansweredProducers].every((producer) => this.#isUnavailable(producer));
-  }
-
-  /** A slow honest producer cannot be told from a silent one, so each has `attemptTimeoutMs` to answer. */
-  #isUnavailable(producer: Producer): boolean {
-    if (this.scope.unavailableProducers?.has(producer) === true) return true;
-    const error = this.#failures.errors.get(producer);
-    if (error === undefined) return false;
-    const isStopped = (error.cause as NodeJS.ErrnoException | undefined)?.code === "ECONNREFUSED";
-    const elapsedMs = performance.now() - (this.#startTimesMs.get(producer) as number);
-    // A timer can fire a millisecond early on this clock.
-    return (
-      isStopped ||
-      isPermanent(error) ||
-      error instanceof VerificationError ||
-      elapsedMs + 1 >= this.pool.attemptTimeoutMs
-    );
-  }
-
-  #createTimeoutError(): Error {
+  #createFinalError(): Error {
+    if (this.#getAnswerCount() > 0) return this.#findConflict() ?? this.createUnconfirmedError();
     return this.#failures.findHistoryError() ?? (this.scope.deadlines[0] as Deadline).createTimeoutError();
+  }
+
+  createUnconfirmedError(): LedgerError {
+    const failures = [...this.#failures.errors.values()].map(({ message }) => ` (${message})`).join("");
+    return new LedgerError(
+      "answer_unconfirmed",
+      `no second one of the ${this.pool.producerCount} URLs has confirmed the answer${failures}. ` +
+        "Retry, or add the URL of another producer or archive to urls",
+    );
   }
 
   #settle(result: Value[] | Error): void {
     if (result instanceof Error) this.#settlement?.reject(result);
     else this.#settlement?.resolve(result);
     this.#settlement = undefined;
+    for (const deadline of this.scope.deadlines) deadline.unconfirmedQueries.delete(this);
   }
 }

@@ -56,6 +56,14 @@ export function isCertificateVoid(chain: ChainVerifier, block: FinalBlock, gener
   });
 }
 
+/**
+ * Returns `head` without the generations whose lock is 0, as after `--declare-loss`. The blocks that survive those keep their
+ * earlier certificates, so only two producers that agree on a header tell it from a lost one.
+ */
+export function omitUnlockedGenerations({ block, generations }: ChainHead): ChainHead {
+  return { block, generations: generations.filter(({ lock_height: lockHeight }) => lockHeight !== "0") };
+}
+
 /** Returns undefined without generations. */
 export function findLowestLock(generations: Generation[]): number | undefined {
   return generations.length === 0 ? undefined : Math.min(...generations.map(({ lock_height }) => Number(lock_height)));

@@ -33,21 +33,54 @@ export class ChainVerifier {
   /** By currency code, from verified registries. */
   readonly addedDecimalCounts = new Map<string, number>();
   readonly chainId: string;
+  readonly genesisHeader: Header;
   /** By number. Past the genesis, the list is only ever extended to the pinned epoch or beyond. */
   #epochs: Epoch[];
   readonly #checkpoint: { epoch: number; headerHash: string } | undefined;
   /** Includes running checks, so that concurrent proofs with one certificate share its pairing. */
-  readonly #certificateChecks = new Map<string, Promise<void>>();
+  readonly #certificateChecks: Map<string, Promise<void>>;
+  /** Throws to reject a verified hand-over before this verifier learns it. A fork has none. */
+  checkNewHandover: ((finality: FinalityProof) => Promise<void>) | undefined;
 
   constructor(
     readonly genesis: Genesis,
     checkpoint?: string,
+    parent?: ChainVerifier,
   ) {
-    this.chainId = computeChainId(genesis);
-    const firstEpoch = { membership: genesis.membership, baseHeader: createGenesisHeader(genesis, this.chainId) };
-    this.#epochs = [firstEpoch];
-    this.#checkpoint = checkpoint === undefined ? undefined : parseCheckpoint(checkpoint);
+    this.chainId = parent?.chainId ?? computeChainId(genesis);
+    this.genesisHeader = parent?.genesisHeader ?? createGenesisHeader(genesis, this.chainId);
+    const firstEpoch = { membership: genesis.membership, baseHeader: this.genesisHeader };
+    this.#epochs = parent === undefined ? [firstEpoch] : parent.#epochs;
+    this.#certificateChecks = parent === undefined ? new Map<string, Promise<void>>() : parent.#certificateChecks;
+    this.#checkpoint = checkpoint === undefined ? parent && parent.#checkpoint : parseCheckpoint(checkpoint);
     this.#verifyCheckpoint(firstEpoch);
+  }
+
+  /** Returns a copy, which can learn the hand-overs and currencies of a lost chain without an effect on this verifier. */
+  createFork(): ChainVerifier {
+    return new ChainVerifier(this.genesis, undefined, this);
+  }
+
+  mergeFork(fork: ChainVerifier): void {
+    this.#extendEpochs(fork.#epochs);
+    for (const [code, decimalCount] of fork.addedDecimalCounts) this.addedDecimalCounts.set(code, decimalCount);
+  }
+
+  /** Throws if `other` knows a hand-over that contradicts this verifier's, or the `proof` that this one has verified. */
+  checkCompatibility(other: ChainVerifier, proof: FinalityProof): void {
+    this.#compareEpochs(other.#epochs);
+    other.checkEpochEnd(proof);
+  }
+
+  #compareEpochs(epochs: Epoch[]): void {
+    const index = Math.min(epochs.length, this.#epochs.length) - 1;
+    if (isDeepStrictEqual(epochs[index]?.baseHeader, this.#epochs[index]?.baseHeader)) return;
+    throw createConflictError(`epoch ${index - 1} has two hand-overs`);
+  }
+
+  #extendEpochs(epochs: Epoch[]): void {
+    this.#compareEpochs(epochs);
+    if (epochs.length > this.#epochs.length) this.#epochs = [...this.#epochs, ...epochs.slice(this.#epochs.length)];
   }
 
   /** Returns the first header of `proof`. */
@@ -119,8 +152,9 @@ export class ChainVerifier {
       }
       for (const handover of handovers) {
         epochs.push(await this.#verifyHandover(epochs.at(-1) as Epoch, handover));
-        const isAnchored = epochs.length > (this.#checkpoint?.epoch ?? 0);
-        if (isAnchored && epochs.length > this.#epochs.length) this.#epochs = [...epochs];
+        if (epochs.length <= (this.#checkpoint?.epoch ?? 0)) continue;
+        if (epochs.length > this.#epochs.length) await this.checkNewHandover?.(handover.finality);
+        this.#extendEpochs(epochs);
       }
     }
   }
@@ -180,7 +214,8 @@ export class ChainVerifier {
 }
 
 function createConflictError(conflict: string): VerificationError {
-  const advice = "If a restore has lost a hand-over, create a client without the URLs that serve it";
+  const advice =
+    "If a restore has lost a hand-over, create a client with three or more URLs, or without those that serve it";
   return new VerificationError("chain_mismatch", `${conflict}. ${advice}`);
 }
 

@@ -18,12 +18,14 @@ function deriveUnmatchedId(input: Uint8Array): string {
 function deriveTaggedId({ idempotencyKey, operation }: Intent): string {
   const canonical: Operation = mapCosignatures(operation, () => []);
   const legs = "legs" in canonical ? canonical.legs : undefined;
-  const sortedLegs = legs?.toSorted(
-    (left, right) =>
-      left.sender - right.sender ||
-      left.recipient - right.recipient ||
-      Number(BigInt(left.amount) - BigInt(right.amount)),
-  );
+  const sortedLegs = legs
+    ?.slice()
+    .sort(
+      (left, right) =>
+        left.sender - right.sender ||
+        left.recipient - right.recipient ||
+        Number(BigInt(left.amount) - BigInt(right.amount)),
+    );
   const bytes = encodeValue(format1OperationCodec, { ...canonical, legs: sortedLegs } as Operation);
   const tag = Buffer.from(hashBytes("idempotency tag", Buffer.from(idempotencyKey)).slice(0, 4), "hex").reverse();
   return deriveUnmatchedId(Buffer.concat([bytes, tag]));
@@ -82,7 +84,7 @@ export class UnmatchedPayments {
     if (!(await this.session.accounts.fetchHasNonces(scope, this.accountId))) return false;
     // The query can outlive this call, so it has its own deadline.
     this.#hasRecords ??= this.runner
-      .fetchLastAttempt(this.session.createScope(scope.unavailableProducers), deriveUnmatchedId(Buffer.alloc(0)))
+      .fetchLastAttempt(this.session.createScope(), deriveUnmatchedId(Buffer.alloc(0)))
       .then(
         (marker) => marker !== undefined,
         (error: unknown) => {

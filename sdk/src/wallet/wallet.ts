@@ -119,7 +119,7 @@ export class Wallet {
         try {
           if (failure !== undefined) throw new UnresolvedError(intent.idempotencyKey, failure);
           const scope = {
-            ...this.#session.createScope(batchScope.unavailableProducers, progress),
+            ...this.#session.createScope(progress),
             startTimeMs: batchScope.startTimeMs,
           };
           results[index] = await this.#executeIntent(intent, scope);

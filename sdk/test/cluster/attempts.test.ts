@@ -152,6 +152,7 @@ void describe("the attempts of a key", { concurrency: true }, () => {
         let replayCount = 0;
         // Each URL replays the first response about the key; one also replays the state of that time.
         const urls = await startFaultyUrls(context, cluster.listUrls()[0], {
+          urlCount: 3,
           isAffected: ({ body }) => body === "",
           respond: ({ path, forward }) => responses.get(path.split("?")[0] ?? "") ?? forward(cluster.listUrls()[0]),
         });

@@ -3,7 +3,6 @@ import { after, before, test } from "node:test";
 
 import type { LedgerError } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
 const account = 5;
@@ -27,7 +26,5 @@ void test("blocks that survive a declared loss stay readable", async () => {
       (error: unknown) => (error as LedgerError).code,
     ),
   ]);
-  expectKnownFailure("lock_height 0 voids every earlier certificate, and producers serve no later one", () => {
-    assert.deepEqual(results, ["applied", "applied", "applied"]);
-  });
+  assert.deepEqual(results, ["applied", "applied", "applied"]);
 });

@@ -4,7 +4,6 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { type Client, LedgerError, type OutcomeEntry, type StreamedOutcome } from "../../src/index.js";
 import type { BatchResponse, StatementSummary } from "../../src/transport/responses.js";
 import { Cluster } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import { type MockRequest, startMockProducer } from "../support/mock-producer.js";
 import { readStream } from "../support/wallets.js";
 
@@ -71,9 +70,7 @@ void describe("the only URL of an account that has an entry count", () => {
       path === `/v1/accounts/${account}` ? { status: 403, code: "forbidden", detail: "", retryable: false } : undefined,
     );
     const isUndetected = await isOmissionUndetected(readStream(client, options), 2);
-    expectKnownFailure("a stream checks neither the balance nor the count after the answer forbidden", () => {
-      assert.equal(isUndetected, false);
-    });
+    assert.equal(isUndetected, false);
   });
 
   test("cannot hide a debit from a whole statement by ending it below the latest block", async (context) => {
@@ -85,17 +82,19 @@ void describe("the only URL of an account that has an entry count", () => {
       return { ...summary, to_height: outcomes[3]?.height, closing_balance: closingBalance };
     });
     const isUndetected = await isOmissionUndetected(readAllEntries(client), 4);
-    expectKnownFailure("a statement without bounds takes its heights from the producer", () => {
-      assert.equal(isUndetected, false);
-    });
+    assert.equal(isUndetected, false);
+  });
+
+  test("cannot hide entries after a cursor of a stream that began at a later height", async (context) => {
+    const [first] = await readStream(cluster.createClient(), { account, fromHeight: outcomes[1]?.height });
+    const stream = readStream(await createClient(context, 2), { account, cursor: first?.cursor });
+    await assert.rejects(stream, { code: "history_incomplete", message: /entry count/ });
   });
 
   test("cannot hide entries from a stream that is resumed with follow: false", async (context) => {
     const firstRun = await readStream(cluster.createClient(), { account, cursor: outcomes[0]?.cursor });
     const options = { account, cursor: firstRun[0]?.cursor };
     const isUndetected = await isOmissionUndetected(readStream(await createClient(context, 2), options), 2);
-    expectKnownFailure("a cursor from before enable_entry_count never gets the count in a single round", () => {
-      assert.equal(isUndetected, false);
-    });
+    assert.equal(isUndetected, false);
   });
 });

@@ -9,7 +9,7 @@ import { hashForSigning } from "../../src/format/hash.js";
 import { membershipDeltaCodec } from "../../src/format/membership.js";
 import { readKeyFile, type UnsignedTransaction, Verifier } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { startFaultyUrls } from "../support/mock-producer.js";
+import { type Fault, type MockRequest, startFaultyUrls } from "../support/mock-producer.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
 /** Ends epoch 0 with nonce 0 of account 9. */
@@ -64,7 +64,7 @@ void describe("a membership change that a restore has lost", () => {
   before(() => cluster.start());
   after(() => cluster.stop());
 
-  test("stops the clients that have seen it, and its replay misleads no new one", async (context) => {
+  test("stops the clients that have seen it, and its replay neither misleads a new one nor stops one with three URLs", async (context) => {
     const request = { idempotencyKey: "invoice", recipient: 2, amount: "1" };
     await cluster.createBackups();
     await removeValidator(cluster, 3);
@@ -78,6 +78,7 @@ void describe("a membership change that a restore has lost", () => {
       "/v1/payments/status?proof=true",
       await cluster.fetchJson("/v1/payments/status?proof=true", { payments }),
     );
+    const replayResponse = ({ path }: MockRequest) => responses.get(path.replace(/\?known_block=.*/, ""));
     await cluster.restoreBackups();
 
     // The restored chain is first in the earlier epoch, and then in another one of the same number.
@@ -86,18 +87,23 @@ void describe("a membership change that a restore has lost", () => {
       await (await cluster.createWallet(5)).pay({ ...request, idempotencyKey: `other-${index}` });
       assert.equal(await getResultCode(wallet.pay({ ...request, idempotencyKey: "new" })), "chain_mismatch");
       assert.equal(await getResultCode((await cluster.createWallet(1)).getStatus(request.idempotencyKey)), "unknown");
-      for (const urlCount of [2, 3]) {
-        const fault = {
-          urlCount,
-          respond: ({ path }: { path: string }) => responses.get(path),
+      const fetchStatus = async (fault: Partial<Fault>) => {
+        const urls = await startFaultyUrls(context, cluster.listUrls()[0], {
+          respond: replayResponse,
           beforeHonestRequest: () => sleep(200),
-        };
-        const client = cluster.createClient({ urls: await startFaultyUrls(context, cluster.listUrls()[0], fault) });
-        assert.match(
-          await getResultCode(client.getStatus({ sender: 1, idempotencyKey: request.idempotencyKey })),
-          /^(chain_mismatch|unknown)$/,
-        );
-      }
+          ...fault,
+        });
+        const client = cluster.createClient({ urls });
+        return getResultCode(client.getStatus({ sender: 1, idempotencyKey: request.idempotencyKey }));
+      };
+      // Nothing tells which of two URLs has the hand-overs of the running chain.
+      assert.equal(await fetchStatus({ urlCount: 2 }), "chain_mismatch");
+      assert.equal(await fetchStatus({ urlCount: 3 }), "unknown");
+      // This URL gives a current head, and replays the hand-over with the next answer.
+      let hasReplayed = false;
+      const isAffected = ({ path }: MockRequest) =>
+        (hasReplayed ||= path.startsWith("/v1/payments")) && !path.startsWith("/v1/registry");
+      assert.equal(await fetchStatus({ urlCount: 3, isAffected }), "unknown");
     }
   });
 });

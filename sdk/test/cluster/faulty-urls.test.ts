@@ -15,6 +15,7 @@ import {
 import {
   assertPaidTotal,
   createHookedSigner,
+  getErrorCode,
   getResultCode,
   listPositions,
   listRowCodes,
@@ -41,29 +42,37 @@ void describe("faulty URLs", { concurrency: true }, () => {
   after(() => cluster.stop());
 
   for (const [faultIndex, [description, respond]] of Object.entries(faults).entries()) {
-    for (const urlCount of [2, 3]) {
-      test(`no call is blocked if one of ${urlCount} ${description}`, async (context) => {
-        const account = 100 + 10 * faultIndex + urlCount;
-        const urls = await startFaultyUrls(context, cluster.listUrls()[0], { urlCount, respond });
-        // The mocks do not check the token. With one, a report of an exhausted quota can be true.
-        const client = cluster.createClient({ urls, token: "token", timeoutMs: 60_000 });
-        const wallet = await cluster.createWallet(account, client);
-        const failing = { ...request, idempotencyKey: "failing", recipient: unknownRecipient };
-        assert.deepEqual(listRowCodes(await wallet.payBatch([request, failing])), ["applied", "unknown_recipient"]);
-        const results = await Promise.all([
-          getResultCode(wallet.pay(request)),
-          getResultCode(wallet.getStatus(failing.idempotencyKey)),
-          getResultCode(client.getStatus({ sender: account, nonce: 0n })),
-          readStream(client, { account }).then(({ length }) => length),
-          client
-            .readStatement(account)
-            .next()
-            .then((page) => (page.done ? 0 : page.value.entries.length)),
-        ]);
-        assert.deepEqual(results, ["applied", "unknown_recipient", "unknown", 2, 2]);
-        await assert.rejects(client.getAccount(5000), { code: "unknown_account" });
-      });
+    const failing = { ...request, idempotencyKey: "failing", recipient: unknownRecipient };
+
+    /** Pays two new keys from a new client, and returns the results of the calls that need a current head. */
+    async function payAndRead(context: TestContext, urlCount: number, timeoutMs: number) {
+      const account = 100 + 10 * faultIndex + urlCount;
+      const urls = await startFaultyUrls(context, cluster.listUrls()[0], { urlCount, respond });
+      // The mocks do not check the token. With one, a report of an exhausted quota can be true.
+      const client = cluster.createClient({ urls, token: "token", timeoutMs });
+      const wallet = await cluster.createWallet(account, client);
+      assert.deepEqual(listRowCodes(await wallet.payBatch([request, failing])), ["applied", "unknown_recipient"]);
+      return Promise.all([
+        getResultCode(wallet.pay(request)),
+        getResultCode(wallet.getStatus(failing.idempotencyKey)),
+        getResultCode(client.getStatus({ sender: account, nonce: 0n })),
+        readStream(client, { account }).then(({ length }) => length, getErrorCode),
+        client
+          .readStatement(account)
+          .next()
+          .then((page) => (page.done ? 0 : page.value.entries.length), getErrorCode),
+        client.getAccount(5000).catch(getErrorCode),
+      ]);
     }
+
+    test(`no call is blocked if one of 3 ${description}`, async (context) => {
+      const expected = ["applied", "unknown_recipient", "unknown", 2, 2, "unknown_account"];
+      assert.deepEqual(await payAndRead(context, 3, 60_000), expected);
+    });
+
+    test(`new keys are paid, and no other answer is returned, if one of 2 ${description}`, async (context) => {
+      assert.deepEqual(await payAndRead(context, 2, 30_000), Array(6).fill("answer_unconfirmed"));
+    });
   }
 
   test("a deal is sent if one of two URLs forbids a party's account, and the other has no quota for it", async (context) => {
@@ -124,9 +133,12 @@ void describe("faulty URLs", { concurrency: true }, () => {
         return forward(url);
       }),
     ];
-    const wallet = await cluster.createWallet(30, cluster.createClient({ urls, attemptTimeoutMs: 8000 }));
+    const wallet = await cluster.createWallet(
+      30,
+      cluster.createClient({ urls, attemptTimeoutMs: 8000, timeoutMs: 8000 }),
+    );
     isSilent = true;
-    assert.equal(await getResultCode(wallet.getStatus(request.idempotencyKey)), "unknown");
+    assert.equal(await getResultCode(wallet.getStatus(request.idempotencyKey)), "answer_unconfirmed");
     isSilent = false;
     const payments = [{ account_id: 30, key: request.idempotencyKey }];
     replayedResponses.set("/v1/registry", await cluster.fetchJson("/v1/registry"));

@@ -60,9 +60,7 @@ void describe("a restore of an older backup, and then of a newer one", () => {
       .catch((thrown: unknown) => thrown);
     assert.ok(error instanceof LostBlockError);
     const height = error.lastCommonHeight ?? 0;
-    expectKnownFailure("confirmReceipt ignores that the receipt's generation is lost", () => {
-      assert.ok(height < firstPayment.height, `lastCommonHeight is ${height}, expected below ${firstPayment.height}`);
-    });
+    assert.ok(height < firstPayment.height, `lastCommonHeight is ${height}, expected below ${firstPayment.height}`);
   });
 
   test("gives a lost next_cursor no common height that covers a lost payment", async () => {

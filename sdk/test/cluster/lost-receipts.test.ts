@@ -217,16 +217,60 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
     assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
   });
 
-  test("is not reported by the only reachable one of two URLs, whose client stops once another answers", async (context) => {
-    let isHonestUrlDown = true;
-    const beforeHonestRequest = () => {
-      assert.ok(!isHonestUrlDown);
-    };
-    const { client } = await createDeceivedClient(context, { beforeHonestRequest }, 4000);
+  const outages: Record<string, (mockRequest: MockRequest) => unknown> = {
+    "resets each connection": () => assert.fail("connection reset"),
+    "is silent": withholdResponse,
+    "is not ready": () => createProblem("not_ready"),
+    "has no quota": () => createProblem("quota_exceeded"),
+  };
+  const replayResponse = (mockRequest: MockRequest) =>
+    lostResponses.get(getReplayKey(mockRequest)) ?? mockRequest.forward(cluster.listUrls()[0]);
+
+  for (const [description, respond] of Object.entries(outages)) {
+    test(`is not reported by one of two URLs while the other ${description}, and the client continues afterwards`, async (context) => {
+      let isHonestUrlDown = true;
+      const honestUrl = await startMockProducer(context, (mockRequest) =>
+        isHonestUrlDown ? respond(mockRequest) : mockRequest.forward(cluster.listUrls()[0]),
+      );
+      const urls = [await startMockProducer(context, replayResponse), honestUrl];
+      const client = cluster.createClient({ urls, timeoutMs: 6000 });
+      const fetchStatuses = () =>
+        [
+          { sender: 3, nonce: 0n },
+          { sender: 10, idempotencyKey: request.idempotencyKey },
+        ].map((key) => getResultCode(client.getStatus(key)));
+      const expected = { code: "answer_unconfirmed" };
+      const [statuses] = await Promise.all([
+        Promise.all(fetchStatuses()),
+        assert.rejects(client.getAccount(10), expected),
+        assert.rejects(client.confirmReceipt(lostPayment.receipt), expected),
+        assert.rejects(readStream(client, { account: 3 }), expected),
+      ]);
+      assert.deepEqual(statuses, [expected.code, expected.code]);
+      isHonestUrlDown = false;
+      assert.deepEqual(await Promise.all(fetchStatuses()), ["unknown", "unknown"]);
+    });
+  }
+
+  test("is not the result of a payment by a new client whose second URL is down", async (context) => {
+    const urls = [await startMockProducer(context, replayResponse), await startMockProducer(context, withholdResponse)];
+    const wallet = await cluster.createWallet(10, cluster.createClient({ urls, timeoutMs: 15_000 }));
+    await assert.rejects(wallet.pay(request), { name: "UnresolvedError", code: "answer_unconfirmed" });
+  });
+
+  test("is not confirmed by another spelling of that URL", async (context) => {
+    const url = await startMockProducer(context, replayResponse);
+    const honestUrl = await startMockProducer(context, ({ forward }) =>
+      sleep(500).then(() => forward(cluster.listUrls()[0])),
+    );
+    const client = cluster.createClient({ urls: [url, `${url}/`, honestUrl] });
+    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
+  });
+
+  test("is not reported by the only configured URL", async (context) => {
+    const client = cluster.createClient({ urls: [await startMockProducer(context, replayResponse)] });
     const status = await getResultCode(client.getStatus({ sender: 3, nonce: 0n }));
-    isHonestUrlDown = false;
-    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "chain_mismatch");
-    expectKnownFailure("only another producer can show the generation", () => {
+    expectKnownFailure("no certificate shows when it was read; see Limits in docs/promises.md", () => {
       assert.equal(status, "unknown");
     });
   });

@@ -193,6 +193,9 @@ class Scenario {
     };
     const urls = [await startMockProducer(this.context, (request) => respond(false, request))];
     if (this.variant !== "plain") urls.push(await startMockProducer(this.context, (request) => respond(true, request)));
+    // A replayed head confirms nothing, so a repeated key needs two other URLs.
+    if (this.variant === "replays")
+      urls.push(await startMockProducer(this.context, (request) => respond(false, request)));
     const client = this.cluster.createClient({ urls });
     const worker: Worker = { client, wallet: await this.cluster.createWallet(this.account, client), isKilled: false };
     return worker;

@@ -1,11 +1,16 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 
-import type { Client, OutcomeEntry, StatementRange, StreamedOutcome } from "../../src/index.js";
+import type { Client, OutcomeEntry, StatementPage, StatementRange, StreamedOutcome } from "../../src/index.js";
 import type { BatchResponse } from "../../src/transport/responses.js";
 import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
-import { type MockRequest, startFaultyUrls } from "../support/mock-producer.js";
+import {
+  createProblem,
+  type MockRequest,
+  startFaultyUrls,
+  startMockProducer,
+  withholdResponse,
+} from "../support/mock-producer.js";
 import { formatPosition, readStream, unknownRecipient } from "../support/wallets.js";
 
 const account = 5;
@@ -27,6 +32,8 @@ function removeUnusedProofs(receipts: BatchResponse): void {
 interface Fault {
   hidesInBalances?: boolean;
   pathPrefix?: string;
+  /** Adds two URLs that answer this to each request for history. */
+  respondAtOthers?: () => unknown;
 }
 
 /** One URL omits the entries at `positions`. */
@@ -49,13 +56,29 @@ async function createOmittingClient(
   };
   const isAffected = ({ path }: MockRequest) => path.startsWith(fault.pathPrefix ?? "/v1/outcomes");
   const urls = await startFaultyUrls(context, cluster.listUrls()[0], { urlCount, isAffected, respond });
-  return cluster.createClient({ urls, timeoutMs: urlCount === 1 ? 5000 : 60_000 });
+  const { respondAtOthers } = fault;
+  for (let count = 0; count < 2 && respondAtOthers !== undefined; count++) {
+    const respondWithoutHistory = ({ path, forward }: MockRequest) =>
+      path.startsWith("/v1/outcomes") ? respondAtOthers() : forward(cluster.listUrls()[0]);
+    urls.push(await startMockProducer(context, respondWithoutHistory));
+  }
+  return cluster.createClient({
+    urls,
+    attemptTimeoutMs: respondAtOthers && 1500,
+    timeoutMs: urlCount === 1 ? 5000 : 60_000,
+  });
 }
 
 async function readEntries(client: Client, range: StatementRange = {}) {
   const entries = [];
   for await (const page of client.readStatement(account, range)) entries.push(...page.entries);
   return entries;
+}
+
+async function readLastPage(client: Client, range: StatementRange = {}): Promise<StatementPage> {
+  let lastPage;
+  for await (const page of client.readStatement(account, range)) lastPage = page;
+  return lastPage ?? assert.fail();
 }
 
 void describe("a producer that omits entries", { concurrency: true }, () => {
@@ -148,15 +171,38 @@ void describe("a producer that omits entries", { concurrency: true }, () => {
     await assert.rejects(readEntries(await createClient(context, 2, [20], fault)), { code: "answer_unconfirmed" });
   });
 
-  test("as the only URL does not hide entries of an account that cancel out", async (context) => {
-    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"]);
-    const result = await readStream(client, { account }).then(
-      ({ length }) => length,
-      () => expected.length,
-    );
-    expectKnownFailure("an account that has not enabled its entry count has none", () => {
-      assert.equal(result, expected.length);
+  const outages = {
+    "are silent": withholdResponse,
+    "reset each connection": () => assert.fail("connection reset"),
+    "have no quota": () => createProblem("quota_exceeded"),
+    "have pruned the range": () => createProblem("pruned"),
+  };
+  for (const [description, respondAtOthers] of Object.entries(outages)) {
+    test(`does not hide entries that cancel out, or a failure, while the other URLs ${description}`, async (context) => {
+      const indexes = [creditCount - 1, creditCount, creditCount + 1];
+      const client = await createClient(context, 1, indexes, { respondAtOthers });
+      const error = { code: "answer_unconfirmed", message: /add the URL of another producer or archive/ };
+      await assert.rejects(client.streamOutcomes({ account }).next(), error);
+      await assert.rejects(client.readStatement(account).next(), error);
     });
+  }
+
+  test("as the only configured URL gets an account's entries marked as unconfirmed", async (context) => {
+    const listCompleteness = async (client: Client, verify = true) => [
+      ...new Set((await readStream(client, { account, verify })).map(({ completeness }) => completeness)),
+      (await readLastPage(client, { verify })).completeness,
+      ...new Set((await readStream(client, { verify })).map(({ completeness }) => completeness)),
+    ];
+    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"]);
+    assert.equal((await readLastPage(client)).completeness, "unconfirmed");
+    assert.ok((await readStream(client, { account })).every(({ completeness }) => completeness === "unconfirmed"));
+    assert.deepEqual(await listCompleteness(await createClient(context, 1, [])), [
+      "unconfirmed",
+      "unconfirmed",
+      "proven",
+    ]);
+    assert.deepEqual(await listCompleteness(cluster.createClient()), ["confirmed", "confirmed", "proven"]);
+    assert.deepEqual(await listCompleteness(cluster.createClient(), false), Array(3).fill("unconfirmed"));
   });
 });
 
@@ -199,5 +245,36 @@ void describe("an account that has an entry count", () => {
       await assert.rejects(readEntries(client), error);
       await assert.rejects(readEntries(client, { between }), error);
     }
+
+    // The count replaces the second producer.
+    const respondAtOthers = () => createProblem("pruned");
+    const archiveClient = await createOmittingClient(context, cluster, 1, [], { respondAtOthers });
+    assert.equal((await readLastPage(archiveClient, { between })).completeness, "proven");
+    assert.equal((await readStream(archiveClient, { account, cursor })).at(-1)?.completeness, "proven");
+    const omittingArchive = await createOmittingClient(context, cluster, 1, outcomes.slice(4).map(formatPosition), {
+      respondAtOthers,
+    });
+    await assert.rejects(readEntries(omittingArchive, { between }), { code: "history_incomplete" });
+
+    // The only URL must prove a past range, which has just the credit, by the entries before and after it.
+    const credit = outcomes[2] ?? assert.fail();
+    const range = { fromHeight: credit.height, toHeight: credit.height };
+    const page = await readLastPage(await createOmittingClient(context, cluster, 1, []), range);
+    assert.deepEqual(
+      [page.completeness, page.entries.length, page.opening_balance],
+      ["proven", 1, String(opening.balanceMinorUnits)],
+    );
+    const fault = { hidesInBalances: true, pathPrefix: "/" };
+    const hidingClient = await createOmittingClient(context, cluster, 1, [formatPosition(credit)], fault);
+    await assert.rejects(readEntries(hidingClient, range), { code: "history_incomplete", message: /entry count/ });
+    const shiftingUrl = await startMockProducer(context, async ({ forward }) => {
+      const json = await forward<PageJson>(cluster.listUrls()[0]);
+      for (const name of ["opening_balance", "closing_balance"] as const)
+        json[name] &&= String(BigInt(json[name]) + 7n);
+      return json;
+    });
+    await assert.rejects(readEntries(cluster.createClient({ urls: [shiftingUrl] }), range), {
+      code: "history_incomplete",
+    });
   });
 });

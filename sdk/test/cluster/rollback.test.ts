@@ -4,9 +4,10 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import type { FinalOutcome, Wallet } from "../../src/index.js";
+import type { BatchResponse } from "../../src/transport/responses.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
-import { startMockProducer } from "../support/mock-producer.js";
-import { assertPaidTotal, getResultCode, readStream } from "../support/wallets.js";
+import { startFaultyUrls, startMockProducer } from "../support/mock-producer.js";
+import { assertPaidTotal, createTransferOperation, getResultCode, readStream } from "../support/wallets.js";
 
 const createRequest = (idempotencyKey: string) => ({ idempotencyKey, recipient: 1, minorUnits: 1n });
 
@@ -20,6 +21,7 @@ void describe("after a rollback of every disk, which no generation declares", ()
   let ignoresKnownBlock = false;
   let lostPayment: FinalOutcome;
   let lostCursor: string;
+  let lostStatus: BatchResponse;
 
   const imageDirectory = join(cluster.rootDirectory, "image");
 
@@ -63,6 +65,8 @@ void describe("after a rollback of every disk, which no generation declares", ()
       lostPayment = await wallet.pay(createRequest("lost"));
       wallets.push(wallet);
     }
+    await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
+    lostStatus = await cluster.fetchJson("/v1/transactions/status", { transactions: [{ sender: 3, nonce: "0" }] });
     lostCursor = (await readStream(cluster.createClient(), { account: 12 }))[0]?.cursor ?? assert.fail();
     await modifyStoppedCluster(restoreImages);
   });
@@ -104,5 +108,23 @@ void describe("after a rollback of every disk, which no generation declares", ()
       code: "receipt_lost",
       lastCommonHeight: undefined,
     });
+  });
+
+  test("once the loss is declared, one of three URLs cannot replay a lost receipt", async (context) => {
+    await cluster.runCommand("cluster", "recover", "--declare-loss");
+    await cluster.waitForProducers();
+    let replayCount = 0;
+    const urls = await startFaultyUrls(context, cluster.listUrls()[0], {
+      urlCount: 3,
+      isAffected: ({ path }) => /^\/v1\/(transactions|headers)/.test(path),
+      respond: ({ path }) => (
+        replayCount++,
+        path.startsWith("/v1/headers") ? lostStatus.proofs[0]?.finality : lostStatus
+      ),
+    });
+    const client = cluster.createClient({ urls });
+    assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
+    assert.ok(replayCount > 0);
+    await assert.rejects(client.confirmReceipt(lostPayment.receipt), { code: "receipt_lost", lastCommonHeight: 0 });
   });
 });

@@ -22,18 +22,22 @@ const rows: Record<string, Row> = {
   "id proof: state of the row": ["session/session", "if (isShown)", "if (true)", "cluster/streams"],
   "state: minimum height": [tracker, "height >= heightMin", "true", "cluster/attempts"],
   "head: two producers": [tracker, "answerCount: 2", "answerCount: 1", "cluster/lost-receipts"],
-  "head: time for a failing producer": [
-    "transport/query-run",
-    "elapsedMs + 1 >= this.pool.attemptTimeoutMs",
-    "true",
-    "cluster/lost-receipts",
-  ],
-  "head: second answer of three URLs": [
+  "head: unconfirmed one only for a signature": [tracker, "timeMs === anyTimeMs &&", "", "cluster/lost-receipts"],
+  "head: hand-overs of both answers": [tracker, "return toError(error)", "return undefined", "cluster/epochs"],
+  "hand-over: lost one is not learned": [tracker, "this.#isLost(block, this.getHead())", "false", "cluster/epochs"],
+  "declared loss: header of two producers": [
     tracker,
-    "this.pool.listProducers().length > 2",
-    "false",
-    "cluster/lost-receipts",
+    "this.#fetchConfirmedHash(scope, block.height)",
+    "block.hash",
+    "cluster/rollback",
   ],
+  "statement: heights of the summary": [
+    "history/balances",
+    "actual === expected",
+    "true",
+    "cluster/entry-count-bypass",
+  ],
+  "query: second answer": ["transport/query-run", "confirmationTimeoutMs !== undefined &&", "", "cluster/omissions"],
   "head: certificate before a generation": [
     "verification/chain-head",
     "return !isLocked &&",
@@ -110,6 +114,13 @@ const rows: Record<string, Row> = {
     "cluster/omissions",
   ],
   "stream: second producer": ["history/page-reader", "second === undefined", "true", "cluster/omissions"],
+  "stream: one producer only with a count": ["history/page-reader", "(isCounted ?", "(true ?", "cluster/omissions"],
+  "statement: later entries lead to the proof": [
+    "history/statement",
+    "balance.checkClosingBalance(closing.height, closing.balanceMinorUnits);",
+    "",
+    "cluster/omissions",
+  ],
   "stream: closing balance": ["history/balances", "this.minorUnits !== expected", "false", "cluster/omissions"],
 };
 

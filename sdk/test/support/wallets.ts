@@ -53,10 +53,11 @@ export function listRowCodes(rows: BatchRow[]): string[] {
 
 /** Returns the outcome of `call`, its status if it has none, or the code of its error. */
 export function getResultCode(call: Promise<{ status: string; outcome?: string }>): Promise<string> {
-  return call.then(
-    ({ status, outcome }) => outcome ?? status,
-    (error: unknown) => (error as LedgerError).code,
-  );
+  return call.then(({ status, outcome }) => outcome ?? status, getErrorCode);
+}
+
+export function getErrorCode(error: unknown): string {
+  return (error as LedgerError).code;
 }
 
 export async function readStream(client: Client, options: StreamOptions): Promise<StreamedOutcome[]> {
