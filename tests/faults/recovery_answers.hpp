@@ -13,6 +13,7 @@ inline bool is_recovery_answer(Channel channel, ByteSpan message) {
          !has_alternative_tag<RecoveryMessage, BlockPartRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, CertificateRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, TimestampsRequest>(message) &&
+         !has_alternative_tag<RecoveryMessage, IdRangesRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, CustodyCheck>(message);
 }
 

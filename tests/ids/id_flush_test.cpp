@@ -172,6 +172,39 @@ TEST_F(IdFlushTest, CorruptPageIsNeverUnused) {
   EXPECT_THAT(ids.directory->get_failure_message(), testing::HasSubstr("is corrupt"));
 }
 
+TEST_F(IdFlushTest, ReadSetNeedsNoPageAndMissesNoLaterChange) {
+  ids.finalize_block(300);
+  flush_store();
+  const IdSlot old_slot = ids.models.at(0).list_slots().front();
+  const IdSlot new_slot{{1, 2, 3}};
+  IdOverlayView executor(ids.store);
+  const auto read_set = std::make_shared<IdReadSet>(ids.store, 2);
+  read_set->read_part(1, std::array{AccountSlot{0, old_slot}});
+  read_set->read_part(0, std::array{AccountSlot{0, new_slot}});
+  for (IdView* view : std::array<IdView*, 2>{&*ids.view, &executor}) {
+    view->set_state(ids.height + 1, 0, new_slot, 5, AttemptState::applied);
+    view->finalize(ids.height + 1);
+  }
+  executor.set_read_set(read_set);
+  const uint64_t read_count = ids.directory->get_read_count();
+  EXPECT_EQ(executor.get_state(0, new_slot, 5), AttemptState::applied);
+  EXPECT_EQ(executor.get_state(0, new_slot, 6), AttemptState::unused);
+  for (uint32_t index = 0; index < 64; ++index) {
+    EXPECT_EQ(executor.get_state(0, old_slot, index), ids.models.at(0).get_state(old_slot, index));
+  }
+  EXPECT_EQ(ids.directory->get_read_count(), read_count);
+}
+
+TEST_F(IdFlushTest, BufferIsFullOnlyAfterAnAbandonedFlushAboveItsLimit) {
+  ids.finalize_block(300);
+  std::ignore = ids.start_flush({.buffer_size_max = measure_buffer_size()});
+  EXPECT_FALSE(ids.store->is_buffer_full());
+  std::ignore = ids.start_flush({.buffer_size_max = measure_buffer_size() - 1});
+  EXPECT_TRUE(ids.store->is_buffer_full());
+  flush_store();
+  EXPECT_FALSE(ids.store->is_buffer_full());
+}
+
 TEST_F(IdFlushTest, PageOfAnotherFileIsCorrupt) {
   const IdEntries entries{{{{1}}, {{1, 0}}}};
   IdPageWriter writer(disk, directory_name, 2);

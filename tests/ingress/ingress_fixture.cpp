@@ -218,7 +218,8 @@ void IngressTest::prove_ids(AccountId account_id, std::vector<PaymentId> ids,
                       std::bind_front(std::move(on_done), ledger.committer->prove_finalized_ids(account_id, ids)));
 }
 
-void IngressTest::prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) {
+void IngressTest::prove_account(AccountId account_id, Nonce first_nonce,
+                                std::function<void(std::optional<AccountProof>)> on_done) {
   scheduler->schedule(
       10ms, std::bind_front(std::move(on_done), ledger.committer->prove_finalized_account(account_id, first_nonce)));
 }

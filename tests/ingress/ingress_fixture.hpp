@@ -183,7 +183,8 @@ class IngressTest : public testing::Test, private IngressHost {
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return *ledger.executor; }
   std::shared_ptr<const IdStore> get_id_store() const override { return ledger.id_store; }
-  void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
+  void prove_account(AccountId account_id, Nonce first_nonce,
+                     std::function<void(std::optional<AccountProof>)> on_done) override;
   void prove_ids(AccountId account_id, std::vector<PaymentId> ids,
                  std::function<void(std::optional<IdProof>)> on_done) override;
   void report_conflict(const FinalityProof& finality) override { conflict_reports.push_back(finality); }

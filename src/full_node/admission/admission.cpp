@@ -2,6 +2,7 @@
 
 #include "admission/state_refusal.hpp"
 #include "base/overloaded.hpp"
+#include "ids/id_page_file.hpp"
 #include "ledger/id_slots.hpp"
 #include "ledger/unprovable_transactions.hpp"
 
@@ -115,6 +116,7 @@ bool Admission::enqueue_candidate(NodeId client, const Candidate& candidate, uin
   const bool is_large = is_governance_change(transaction.operation);
   // Verification reads the pages, off the protocol thread and only for a valid signature.
   const bool needs_pages = !is_large && needs_id_pages(transaction);
+  if (needs_pages && !try_reserve_page_read(client, candidate.arrival_time)) return false;
   const bool is_verified = verified_hashes_.contains_hash(candidate.hash);
   if (is_verified && !needs_pages) {
     verified.candidates.push_back(candidate);
@@ -143,6 +145,11 @@ bool Admission::needs_id_pages(const Transaction& transaction) const {
   if (transaction.format == TransactionFormat::version_1) return false;
   const std::shared_ptr<const IdStore> store = dependencies_.host.get_id_store();
   return store->has_pages() && !store->are_pages_cached(list_id_slots({&transaction, 1}));
+}
+
+bool Admission::try_reserve_page_read(NodeId client, TimePoint now) {
+  const uint64_t read_count = dependencies_.host.get_id_store()->get_page_directory()->get_read_count();
+  return page_read_budget_.try_reserve_read(get_client_key(client), read_count, now);
 }
 
 uint64_t Admission::get_usage_key(const Transaction& transaction) const {
@@ -324,6 +331,10 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
 
 void Admission::accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity,
                                  AcceptedBatch& accepted) {
+  if (has_id_slots(candidate.transaction) && dependencies_.host.get_id_store()->is_buffer_full() &&
+      !is_governance_change(candidate.transaction.operation)) {
+    return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
+  }
   if (!nonce_budget_.try_reserve_leaves(dependencies_.host.get_executor(), candidate.transaction)) {
     return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::nonce_ranges_full);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admission/nonce_budget.hpp"
+#include "admission/page_read_budget.hpp"
 #include "admission/rank_queue.hpp"
 #include "admission/receipt_delivery.hpp"
 #include "admission/verified_hash_cache.hpp"
@@ -52,6 +53,7 @@ class Admission {
   }
   /// Returns true if checking the transaction's state would wait for the disk.
   bool needs_id_pages(const Transaction& transaction) const;
+  bool try_reserve_page_read(NodeId client, TimePoint now);
   /// The same as get_available_count(), apart from the limit of the verification queue.
   size_t get_lane_share(NodeId client) const;
   /// Returns the key under which the transaction counts in sender_usage_. All that would fail share one.
@@ -98,6 +100,7 @@ class Admission {
   SenderUsage unverified_usage_{dependencies_.runtime.random.draw_uint64()};
   RankQueue<WaitingCandidate> waiting_;
   NonceBudget nonce_budget_{dependencies_.settings.nonce_leaf_budget};
+  PageReadBudget page_read_budget_{dependencies_.settings.id_page_reads_per_second};
   /// Of the last final block. A later time could refuse a transaction that an unfinalized block has executed.
   uint64_t final_timestamp_ms_ = 0;
   uint64_t signature_check_count_ = 0;

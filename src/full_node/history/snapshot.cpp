@@ -65,7 +65,7 @@ class ChunkedSnapshotWriter final : public SnapshotWriter {
   }
 
   void append_id_bucket(const StoredBucket& bucket) override {
-    const uint64_t entry_count = bucket.page ? bucket.page->bucket.bucket_entry_count : bucket.buffer.size();
+    const uint64_t entry_count = bucket.get_entry_count();
     PROOFLEDGER_ASSERT(entry_count <= missing_entry_count_, "{} id entries appended to {}, which lacks only {}",
                        entry_count, path_.string(), missing_entry_count_);
     missing_entry_count_ -= entry_count;

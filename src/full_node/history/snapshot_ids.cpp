@@ -25,7 +25,7 @@ Result<SnapshotBucketReader> SnapshotBucketReader::open(SnapshotReader& reader,
   return make_error("corrupt", "{}", error.what());
 }
 
-Result<std::pair<AccountId, IdBucketPtr>> SnapshotBucketReader::read_bucket() {
+Result<StoredBucket> StoredBucketReader::read_bucket() {
   if (buckets_.empty()) {
     const auto chunk = reader_->read_chunk();
     PROOFLEDGER_RETURN_IF_ERROR(chunk);
@@ -35,15 +35,22 @@ Result<std::pair<AccountId, IdBucketPtr>> SnapshotBucketReader::read_bucket() {
     } while (input.get_remaining_size() != 0);
     if (!input.finish()) return make_error("corrupt", "a chunk of id buckets is malformed");
   }
-  const AccountId account_id = buckets_.front().account_id;
-  auto bucket = loader_.load_bucket(std::move(buckets_.front()));
+  StoredBucket bucket = std::move(buckets_.front());
   buckets_.pop_front();
-  PROOFLEDGER_RETURN_IF_ERROR(bucket);
-  const uint64_t entry_count = (*bucket)->bucket_entry_count;
+  const uint64_t entry_count = bucket.get_entry_count();
   if (entry_count > missing_entry_count_ || (entry_count == missing_entry_count_ && !buckets_.empty())) {
     return make_error("corrupt", "the id buckets have over {} entries", reader_->get_info().id_entry_count);
   }
   missing_entry_count_ -= entry_count;
+  return bucket;
+}
+
+Result<std::pair<AccountId, IdBucketPtr>> SnapshotBucketReader::read_bucket() {
+  Result<StoredBucket> stored = buckets_.read_bucket();
+  PROOFLEDGER_RETURN_IF_ERROR(stored);
+  const AccountId account_id = stored->account_id;
+  auto bucket = loader_.load_bucket(std::move(*stored));
+  PROOFLEDGER_RETURN_IF_ERROR(bucket);
   return std::pair(account_id, std::move(*bucket));
 }
 

@@ -11,26 +11,39 @@
 
 namespace proofledger {
 
+/// Decodes the buckets, and opens no page file.
+class StoredBucketReader {
+ public:
+  /// `reader` must be at its first bucket, and outlive this object.
+  explicit StoredBucketReader(SnapshotReader& reader)
+      : reader_(&reader), missing_entry_count_(reader.get_info().id_entry_count) {}
+
+  bool is_at_end() const { return missing_entry_count_ == 0; }
+  Result<StoredBucket> read_bucket();
+
+ private:
+  SnapshotReader* reader_;
+  uint64_t missing_entry_count_;
+  /// The rest of the last record.
+  std::deque<StoredBucket> buckets_;
+};
+
 class SnapshotBucketReader {
  public:
   /// `reader` must be at its first bucket, and outlive this object. Opens the page files, so that they stay readable.
   static Result<SnapshotBucketReader> open(SnapshotReader& reader, const std::shared_ptr<IdPageDirectory>& directory);
 
-  bool is_at_end() const { return missing_entry_count_ == 0; }
+  bool is_at_end() const { return buckets_.is_at_end(); }
   /// Returns the account and the next bucket. It reads no page.
   Result<std::pair<AccountId, IdBucketPtr>> read_bucket();
   /// Returns the entries of the next bucket.
   Result<BucketEntries> read_entries();
 
  private:
-  SnapshotBucketReader(SnapshotReader& reader, BucketLoader loader)
-      : reader_(&reader), loader_(std::move(loader)), missing_entry_count_(reader.get_info().id_entry_count) {}
+  SnapshotBucketReader(SnapshotReader& reader, BucketLoader loader) : buckets_(reader), loader_(std::move(loader)) {}
 
-  SnapshotReader* reader_;
+  StoredBucketReader buckets_;
   BucketLoader loader_;
-  uint64_t missing_entry_count_;
-  /// The rest of the last record.
-  std::deque<StoredBucket> buckets_;
 };
 
 struct IdReadOptions {

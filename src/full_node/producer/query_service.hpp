@@ -77,7 +77,8 @@ class QueryService final : private IngressHost {
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
   std::shared_ptr<const IdStore> get_id_store() const override { return pipeline_.get_id_store(); }
   void finish_running_block() override { replica_.finish_running_block(); }
-  void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override {
+  void prove_account(AccountId account_id, Nonce first_nonce,
+                     std::function<void(std::optional<AccountProof>)> on_done) override {
     pipeline_.prove_finalized_account(account_id, first_nonce, std::move(on_done));
   }
   void prove_ids(AccountId account_id, std::vector<PaymentId> ids,

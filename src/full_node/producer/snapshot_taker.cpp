@@ -84,9 +84,13 @@ void SnapshotTaker::start_snapshot(Height height) {
   written_count_ = 0;
   is_disk_contended_ = false;
   status_ = {};
-  dependencies_.pipeline.pin_finalized_ids([this](const Hash& tree_root, IdTries tries) {
-    current_->tree_root = tree_root;
-    pinned_ids_ = std::move(tries);
+  dependencies_.pipeline.pin_finalized_ids([this](std::optional<PinnedIds> pinned) {
+    if (pinned) {
+      current_->tree_root = pinned->tree_root;
+      pinned_ids_ = std::move(pinned->tries);
+    } else {
+      status_ = make_error("io_error", "a page of ids cannot be read");
+    }
     // A restart can use the snapshot at once only if the index and the headers reach its height.
     dependencies_.clients.flush_index([this] {
       indexed_height_ = dependencies_.get_indexed_height();

@@ -71,6 +71,9 @@ std::vector<AccountSlot> list_first_slots(const Query& query) {
       payments && payments->ids.size() <= lookup_key_count_max) {
     for (const PaymentId& id : payments->ids) slots.push_back({payments->account_id, derive_id_slot({id})});
   }
+  if (const auto* lookup = std::get_if<LookupQuery>(&query); lookup && lookup->key.payment) {
+    slots.push_back({lookup->key.sender, derive_id_slot(*lookup->key.payment)});
+  }
   if (const auto* lookup = std::get_if<BulkLookupQuery>(&query);
       lookup && lookup->keys.size() <= lookup_key_count_max) {
     for (const TransactionKey& key : lookup->keys) {
@@ -96,11 +99,44 @@ QueryServer::QueryServer(const ClientService::Dependencies& dependencies, Client
              [this](NodeId client, const std::vector<QueryRequest>& batch) {
                prefetch_and_start_query(client, batch.front());
              }),
+      uncached_lookups_(
+          {.capacity = queued_query_count_max * unconfirmed_query_cost,
+           .running_batch_count_max = running_queries_per_thread * dependencies.settings.reader_thread_count},
+          sessions.get_owner_lookup(), std::bind_front(&QueryServer::prefetch_and_confirm_lookup, this)),
       confirmations_(dependencies.host,
                      {queued_query_count_max * unconfirmed_query_cost, sessions.get_owner_lookup()}) {}
 
 void QueryServer::answer_query(NodeId client, QueryRequest request) {
   ++query_count_;
+  if (!std::holds_alternative<LookupQuery>(request.query) || are_pages_cached(request.query)) {
+    return confirm_query(client, std::move(request));
+  }
+  const Ticket ticket{client, request.request_id};
+  if (!uncached_lookups_.push_item(client, std::move(request))) {
+    return send_answer(ticket, make_retryable_error("overloaded", "too many look-ups await a page of ids"));
+  }
+  uncached_lookups_.start_batches();
+}
+
+bool QueryServer::are_pages_cached(const Query& query) const {
+  const std::shared_ptr<const IdStore> store = dependencies_.host.get_id_store();
+  return !store->has_pages() || store->are_pages_cached(list_first_slots(query));
+}
+
+void QueryServer::prefetch_pages(const Query& query, Callback on_done) {
+  job_queue_.submit(
+      [store = dependencies_.host.get_id_store(), slots = list_first_slots(query)] { store->prefetch_pages(slots); },
+      std::move(on_done));
+}
+
+void QueryServer::prefetch_and_confirm_lookup(NodeId client, const std::vector<QueryRequest>& batch) {
+  prefetch_pages(batch.front().query, [this, client, request = batch.front()] {
+    confirm_query(client, request);
+    uncached_lookups_.finish_batch(client, 1);
+  });
+}
+
+void QueryServer::confirm_query(NodeId client, QueryRequest request) {
   const Ticket ticket{client, request.request_id};
   IngressHost& host = dependencies_.host;
   const Executor& executor = host.get_executor();
@@ -239,12 +275,8 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
 }
 
 void QueryServer::prefetch_and_start_query(NodeId client, const QueryRequest& request) {
-  const std::shared_ptr<const IdStore> store = dependencies_.host.get_id_store();
-  std::vector<AccountSlot> slots;
-  if (store->has_pages()) slots = list_first_slots(request.query);
-  if (store->are_pages_cached(slots)) return start_metered_query(client, request);
-  job_queue_.submit([store, slots = std::move(slots)] { store->prefetch_pages(slots); },
-                    [this, client, request] { start_metered_query(client, request); });
+  if (are_pages_cached(request.query)) return start_metered_query(client, request);
+  prefetch_pages(request.query, [this, client, request] { start_metered_query(client, request); });
 }
 
 void QueryServer::start_metered_query(NodeId client, const QueryRequest& request) {
@@ -373,8 +405,9 @@ void QueryServer::send_state_proof(const Ticket& ticket, const AccountProofQuery
   const Height height = dependencies_.host.get_executor().get_finalized_height();
   if (height == 0) return finish_query(ticket, make_no_certificate_error());
   dependencies_.host.prove_account(
-      query.account_id, query.first_nonce, [this, ticket, height, make_answer](AccountProof proof) {
-        finish_query(ticket, [this, height, make_answer, proof = std::move(proof)](HistoryReader&) mutable -> Answer {
+      query.account_id, query.first_nonce, [this, ticket, height, make_answer](std::optional<AccountProof> proof) {
+        if (!proof) return finish_query(ticket, make_unreadable_ids_error());
+        finish_query(ticket, [this, height, make_answer, proof = std::move(*proof)](HistoryReader&) mutable -> Answer {
           auto finality = dependencies_.header_store.read_finality_proof(height, 1);
           if (!finality) return make_read_error(height, finality.error());
           return make_answer({std::move(proof), std::move(*finality)});

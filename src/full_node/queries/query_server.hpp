@@ -26,6 +26,11 @@ class QueryServer {
 
   /// Returns why the client's queries cannot be answered now.
   std::optional<QueryError> find_obstacle(NodeId client) const;
+  bool are_pages_cached(const Query& query) const;
+  void prefetch_pages(const Query& query, Callback on_done);
+  void prefetch_and_confirm_lookup(NodeId client, const std::vector<QueryRequest>& batch);
+  /// Enqueues the query once the state is current enough for it.
+  void confirm_query(NodeId client, QueryRequest request);
   void enqueue_query(NodeId client, QueryRequest request);
   void send_answer(const Ticket& ticket, Answer answer);
   /// Starts the query, and pauses the queue if the time budget of queries is then exhausted.
@@ -66,6 +71,8 @@ class QueryServer {
   TransactionCharger charge_transactions_;
   JobQueue& job_queue_;
   FairQueue<QueryRequest> queue_;
+  /// The single look-ups whose page of ids is read before confirm_query().
+  FairQueue<QueryRequest> uncached_lookups_;
   ConfirmationQueue confirmations_;
   uint64_t query_count_ = 0;
 };

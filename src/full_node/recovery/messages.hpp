@@ -9,6 +9,7 @@
 #include "history/pruned_timestamps.hpp"
 #include "history/remote_reads.hpp"
 #include "history/snapshot.hpp"
+#include "ids/id_entry.hpp"
 #include "ledger/block.hpp"
 
 namespace proofledger {
@@ -100,8 +101,39 @@ struct TimestampsResponse {
   PrunedTimestamps pruned;
 };
 
-using RecoveryMessage = std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest,
-                                     ResultsResponse, CustodyCheck, CustodyAnswer, BlockPartRequest, BlockPartResponse,
-                                     CertificateRequest, CertificateResponse, TimestampsRequest, TimestampsResponse>;
+/// The slots of one account that match a prefix.
+struct IdRange {
+  AccountId account_id = 0;
+  IdPrefix prefix;
+};
+
+inline constexpr size_t id_range_count_max = 128;
+
+/// Asks for the entries of at most id_range_count_max ascending ranges, from the snapshots that are nearest to
+/// `height`.
+struct IdRangesRequest {
+  uint64_t request_id = 0;
+  Height height = 0;
+  std::vector<IdRange> ranges;
+};
+
+/// All entries of a range in the state of `height`.
+struct IdRangeEntries {
+  /// Into the ranges of the request.
+  uint32_t range_index = 0;
+  Height height = 0;
+  IdEntries entries;
+};
+
+struct IdRangesResponse {
+  uint64_t request_id = 0;
+  /// Omits the ranges that the sender cannot read, or that do not fit in the message.
+  std::vector<IdRangeEntries> ranges;
+};
+
+using RecoveryMessage =
+    std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest, ResultsResponse, CustodyCheck,
+                 CustodyAnswer, BlockPartRequest, BlockPartResponse, CertificateRequest, CertificateResponse,
+                 TimestampsRequest, TimestampsResponse, IdRangesRequest, IdRangesResponse>;
 
 }  // namespace proofledger

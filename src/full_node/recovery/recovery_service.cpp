@@ -143,6 +143,8 @@ Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) 
           [&](CertificateResponse& response) { certificates_.handle_response(sender_index, std::move(response)); },
           [&](TimestampsRequest& request) { timestamps_.handle_request(sender_index, request); },
           [&](TimestampsResponse& response) { timestamps_.handle_response(sender_index, std::move(response)); },
+          [&](IdRangesRequest& request) { status = id_range_server_.handle_request(sender_index, std::move(request)); },
+          [&](IdRangesResponse& response) { sync_.get_id_repair().handle_response(sender_index, std::move(response)); },
           [&](CustodyAnswer& answer) {
             sharder_.get_checker().handle_answer(sender_index, answer);
             copy_counter_.get_checker().handle_answer(sender_index, answer);

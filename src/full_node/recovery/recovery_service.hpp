@@ -8,6 +8,7 @@
 #include "recovery/history_pruner.hpp"
 #include "recovery/history_sharder.hpp"
 #include "recovery/holder_monitor.hpp"
+#include "recovery/id_range_server.hpp"
 #include "recovery/id_scrubber.hpp"
 #include "recovery/remote_read_client.hpp"
 #include "recovery/remote_read_server.hpp"
@@ -76,6 +77,7 @@ class RecoveryService {
   ResultsServer results_server_;
   SnapshotSync sync_;
   IdScrubber id_scrubber_;
+  IdRangeServer id_range_server_{context_};
   HistoryCursor history_;
   CustodyResponder custody_responder_;
   JobQueue& custody_queue_;

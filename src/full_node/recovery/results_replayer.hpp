@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ids/id_view.hpp"
 #include "recovery/recovery_context.hpp"
 
 namespace proofledger {
@@ -14,13 +15,18 @@ class ResultsReplayer {
   /// Returns nothing if it has only moved closer to `height`, because a call executes a bounded number of blocks. Fails
   /// if a snapshot, header or block is unreadable. The caller checks the results against the header.
   Result<std::optional<BlockResults>> compute_results(Height height);
-  void release_accounts() { executor_.reset(); }
+  void release_accounts();
 
  private:
   Status load_accounts(Height height_limit);
+  /// Moves the ids of a block from the executor to the store, and now and then from there to a scratch file.
+  void store_ids(const ExecutedBlock& executed);
 
   const RecoveryContext& context_;
   std::unique_ptr<Executor> executor_;
+  std::shared_ptr<IdStore> id_store_;
+  std::optional<IdTrieView> id_view_;
+  uint64_t unflushed_id_count_ = 0;
 };
 
 }  // namespace proofledger

@@ -133,7 +133,11 @@ void SnapshotSync::request_required_snapshot() {
       next_demand_times_[index] = context_.holder.get_time() + demand_interval_min;
     }
   }
-  if (served_height < required_height_ && required_height_ <= finalized_height) context_.host.request_snapshot();
+  // With full buffers, admission refuses the transactions that would lead to the next periodic snapshot.
+  if ((served_height < required_height_ && required_height_ <= finalized_height) ||
+      context_.pipeline.get_id_store()->is_buffer_full()) {
+    context_.host.request_snapshot();
+  }
 }
 
 Height SnapshotSync::get_served_height() const {
@@ -151,6 +155,7 @@ Height SnapshotSync::find_local_height(Height height_max) const {
 
 void SnapshotSync::update() {
   downloader_.update();
+  id_repair_.update();
   // The state need not be current: that takes a new final block, which may need the holder that awaits the snapshot.
   const bool has_failed_state = context_.pipeline.get_id_store()->has_failed();
   if (!is_active_ && context_.pipeline.has_state() && !has_failed_state) request_required_snapshot();
@@ -170,7 +175,32 @@ void SnapshotSync::update() {
     return;
   }
   if (is_replay_stalled()) replayed_height_ = 0;
-  if (const auto candidate = find_candidate(*final_height)) evaluate_candidate(*candidate);
+  // A holder that offers a snapshot may never deliver it, so a candidate does not defer the repair for ever.
+  const auto candidate = find_candidate(*final_height);
+  const bool has_untried_candidate =
+      candidate && (!candidate->peer_index || failure_counts_[*candidate->peer_index] == 0);
+  if (is_replay_stalled() && !has_untried_candidate && context_.holder.get_time() >= next_repair_time_)
+    return repair_snapshots();
+  if (candidate) evaluate_candidate(*candidate);
+}
+
+void SnapshotSync::repair_snapshots() {
+  is_active_ = true;
+  id_repair_.start_repair(context_.pipeline.get_executed_height(), [this](std::optional<Height> height) {
+    if (height) {
+      add_local_height(*height);
+      unverified_heights_.insert(*height);
+      unreadable_heights_.erase(*height);
+      rejected_heights_.erase(*height);
+    }
+    next_repair_time_ = context_.holder.get_time() + disk_retry_delay;
+    finish_attempt(0s);
+  });
+}
+
+void SnapshotSync::add_local_height(Height height) {
+  if (std::ranges::count(local_heights_, height) != 0) return;
+  local_heights_.insert(std::ranges::lower_bound(local_heights_, height, std::greater()), height);
 }
 
 void SnapshotSync::replace_failed_state() {
@@ -303,12 +333,9 @@ void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& 
     // A disk that cannot read a new file would fail every further download too.
     if (!status && candidate.peer_index && status.error().code == "io_error") throw IoError(status.error().message);
     ++(status ? loaded_count_ : failed_count_);
-    // Pruning must know of the snapshot before the backfill begins, which is sooner than the next listing.
-    if (status && std::ranges::count(local_heights_, candidate.height) == 0) {
-      local_heights_.insert(std::ranges::lower_bound(local_heights_, candidate.height, std::greater()),
-                            candidate.height);
-    }
     if (status) {
+      // Pruning must know of the snapshot before the backfill begins, which is sooner than the next listing.
+      add_local_height(candidate.height);
       unverified_heights_.erase(candidate.height);
       unreadable_heights_.erase(candidate.height);
     } else if (status.error().code == "io_error") {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "recovery/id_repair.hpp"
 #include "recovery/snapshot_downloader.hpp"
 #include "runtime/node.hpp"
 
@@ -28,6 +29,7 @@ class SnapshotSync {
   /// Records a failed read of the local snapshot of `height`, if there is one.
   void mark_unreadable(Height height);
   SnapshotDownloader& get_downloader() { return downloader_; }
+  IdRepair& get_id_repair() { return id_repair_; }
   void add_status(NodeStatus& status) const;
 
  private:
@@ -45,12 +47,16 @@ class SnapshotSync {
   Status check_snapshot(Height height, const Genesis& genesis) const;
   /// Creates the snapshot directory again if it was deleted. Blocking.
   std::vector<Height> list_local_heights() const;
-  /// Replaces a lost snapshot, and writes one for a holder that has pruned the blocks after all its usable ones.
+  /// Replaces a lost snapshot, flushes full buffers of ids, and writes a snapshot for a holder that has pruned the
+  /// blocks after all its usable ones.
   void request_required_snapshot();
   /// For a producer without a state, because its genesis accounts are corrupt.
   void download_genesis_accounts();
   /// For a state whose id store has failed. It continues from an intact snapshot or the genesis, like any that lags.
   void replace_failed_state();
+  /// For a holder that can neither replay nor download.
+  void repair_snapshots();
+  void add_local_height(Height height);
   bool is_replay_stalled() const;
   bool can_skip_to(Height height, Height final_height) const;
   std::optional<Candidate> find_candidate(Height final_height) const;
@@ -67,6 +73,8 @@ class SnapshotSync {
   uint64_t transaction_count_min_;
   JobQueue& queue_;
   SnapshotDownloader downloader_;
+  IdRepair id_repair_{context_};
+  TimePoint next_repair_time_ = TimePoint::min();
   /// Newest first.
   std::vector<Height> local_heights_;
   /// The local snapshots above the state of the start, unless they were loaded since. They may belong to another chain,

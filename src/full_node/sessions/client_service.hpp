@@ -48,9 +48,11 @@ class IngressHost {
   virtual std::shared_ptr<const IdStore> get_id_store() const = 0;
   /// Makes the executed accounts exactly those at the executed height, until the end of the current event.
   virtual void finish_running_block() {}
-  /// Proves an account against the state at the executor's finalized height at the time of the call.
-  virtual void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) = 0;
-  /// The same for ids of an existing account. There is no proof if a page of ids cannot be read.
+  /// Proves an account against the state at the executor's finalized height at the time of the call. There is no proof
+  /// if a page of ids cannot be read.
+  virtual void prove_account(AccountId account_id, Nonce first_nonce,
+                             std::function<void(std::optional<AccountProof>)> on_done) = 0;
+  /// The same for ids of an existing account.
   virtual void prove_ids(AccountId account_id, std::vector<PaymentId> ids,
                          std::function<void(std::optional<IdProof>)> on_done) = 0;
   /// Reports that the stored copy of a final block is missing or corrupt.

@@ -4,6 +4,17 @@
 #include "base/hex.hpp"
 
 namespace proofledger {
+namespace {
+
+/// Returns a callback for an optional result, which passes on only a present one.
+template <typename Callback>
+auto ignore_skipped_call(Callback on_done) {
+  return [on_done = std::move(on_done)](auto result) {
+    if (result) on_done(std::move(*result));
+  };
+}
+
+}  // namespace
 
 Pipeline::Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(const BlockHeader&)> on_committed)
     : execute_queue_(scheduler.create_job_queue("execute", 1)),
@@ -17,12 +28,42 @@ Pipeline::Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(c
       committed_height_(state.header.height),
       commit_requested_height_(state.header.height) {}
 
+template <typename Call>
+std::optional<std::invoke_result_t<const Call&>> Pipeline::call_committer(const Call& call) try {
+  if (has_committer_failed_) return std::nullopt;
+  return call();
+} catch (const IdPageError&) {
+  has_committer_failed_ = true;
+  return std::nullopt;
+}
+
+template <typename Call, typename OnDone>
+void Pipeline::run_commit_job(Call call, OnDone on_done) {
+  run_job(commit_queue_, [this, call = std::move(call)] { return call_committer(call); }, std::move(on_done));
+}
+
+void Pipeline::submit_commit_job(Callback call) {
+  run_commit_job(
+      [call = std::move(call)] {
+        call();
+        return std::monostate();
+      },
+      [](auto /*result*/) {});
+}
+
+void Pipeline::select_read_set(const OrderedBlock& block) {
+  id_read_set_ = prefetcher_.take_read_set(block.block);
+  executor_->set_id_read_set(id_read_set_);
+}
+
 void Pipeline::execute_block(OrderedBlockPtr block, const std::optional<Hash>& next_membership_hash) {
+  select_read_set(*block);
   ExecutedBlockPtr executed = executor_->replay_block(block->block, next_membership_hash);
   append_to_tail(std::move(block), std::move(executed));
 }
 
 void Pipeline::start_block(OrderedBlockPtr block, Callback on_ready) {
+  select_read_set(*block);
   running_block_ = std::move(block);
   execute_queue_.submit(
       [execute_step = executor_->start_block(running_block_->block)] {
@@ -46,21 +87,30 @@ void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) 
       adds_mixed_order_key(executed->membership->membership, executed->next_membership->membership)) {
     ambiguous_heights_.insert(descriptor.height);
   }
-  commit_queue_.submit([this, executed] { committer_->append_block(executed); }, [] {});
+  submit_commit_job([this, executed] { committer_->append_block(executed); });
   memory_weight_ += block->memory_weight;
-  tail_.push_back(
-      {.ordered = std::move(block), .executed = std::move(executed), .transaction_total = transaction_total});
+  executor_->set_id_read_set(nullptr);
+  tail_.push_back({.ordered = std::move(block),
+                   .executed = std::move(executed),
+                   .id_read_set = std::exchange(id_read_set_, nullptr),
+                   .transaction_total = transaction_total});
 }
 
 std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
   std::vector<OrderedBlockPtr> dropped;
   for (Height next = height + 1; next <= get_executed_height(); ++next) dropped.push_back(get_block(next).ordered);
   for (const OrderedBlockPtr& block : dropped) memory_weight_ -= block->memory_weight;
-  tail_.resize(height - finalized_header_.height);
-  ambiguous_heights_.erase(ambiguous_heights_.upper_bound(height), ambiguous_heights_.end());
   running_block_.reset();
-  executor_->roll_back(height);
-  commit_queue_.submit([this, height] { committer_->roll_back(height); }, [] {});
+  id_read_set_.reset();
+  prefetcher_.clear_read_set();
+  executor_->roll_back(get_executed_height());
+  for (; get_executed_height() > height; tail_.pop_back()) {
+    executor_->set_id_read_set(tail_.back().id_read_set);
+    executor_->roll_back(get_executed_height() - 1);
+  }
+  executor_->set_id_read_set(nullptr);
+  ambiguous_heights_.erase(ambiguous_heights_.upper_bound(height), ambiguous_heights_.end());
+  submit_commit_job([this, height] { committer_->roll_back(height); });
   committed_height_ = std::min(committed_height_, height);
   commit_requested_height_ = std::min(commit_requested_height_, height);
   return dropped;
@@ -68,9 +118,8 @@ std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
 
 void Pipeline::commit_through(Height height) {
   while (commit_requested_height_ < std::min(height, get_executed_height())) {
-    run_job(
-        commit_queue_, [this, next = ++commit_requested_height_] { return committer_->commit_block(next); },
-        [this](CommittedBlockPtr committed) { store_committed_block(std::move(committed)); });
+    run_commit_job([this, next = ++commit_requested_height_] { return committer_->commit_block(next); },
+                   ignore_skipped_call(std::bind_front(&Pipeline::store_committed_block, this)));
   }
 }
 
@@ -97,7 +146,7 @@ TailBlock Pipeline::finalize_block(const BlockHeader& final_header) {
   finalized_header_ = final_header;
   finalized_transaction_total_ = block.transaction_total;
   executor_->finalize(final_header.height);
-  commit_queue_.submit([this, height = final_header.height] { committer_->finalize(height); }, [] {});
+  submit_commit_job([this, height = final_header.height] { committer_->finalize(height); });
   return block;
 }
 
@@ -105,6 +154,7 @@ void Pipeline::replace_state(std::unique_ptr<Executor> empty_executor, std::func
                              Callback on_done) {
   PROOFLEDGER_ASSERT(tail_.empty() && !is_replacing_state_, "the state of height {} is in use", get_executed_height());
   is_replacing_state_ = true;
+  prefetcher_.clear_read_set();
   run_job(
       commit_queue_,
       [this, old_executor = std::exchange(executor_, std::move(empty_executor)),
@@ -114,6 +164,7 @@ void Pipeline::replace_state(std::unique_ptr<Executor> empty_executor, std::func
         old_ids.reset();
         LedgerState state = load();
         committer_ = std::move(state.committer);
+        has_committer_failed_ = false;
         return state;
       },
       [this, on_done = std::move(on_done)](LedgerState state) {
@@ -127,46 +178,33 @@ void Pipeline::replace_state(std::unique_ptr<Executor> empty_executor, std::func
 }
 
 void Pipeline::build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done) {
-  run_job(commit_queue_, [this, range] { return committer_->build_witness(range); }, std::move(on_done));
+  run_commit_job([this, range] { return committer_->build_witness(range); }, ignore_skipped_call(std::move(on_done)));
 }
 
 void Pipeline::compute_checkpoint(Height height, uint32_t transaction_index, std::function<void(Checkpoint)> on_done) {
-  run_job(
-      commit_queue_, [=, this] { return committer_->compute_checkpoint(height, transaction_index); },
-      std::move(on_done));
+  run_commit_job([=, this] { return committer_->compute_checkpoint(height, transaction_index); },
+                 ignore_skipped_call(std::move(on_done)));
 }
 
 void Pipeline::prove_finalized_account(AccountId account_id, Nonce first_nonce,
-                                       std::function<void(AccountProof)> on_done) {
-  run_job(
-      commit_queue_, [=, this] { return committer_->prove_finalized_account(account_id, first_nonce); },
-      std::move(on_done));
+                                       std::function<void(std::optional<AccountProof>)> on_done) {
+  run_commit_job([=, this] { return committer_->prove_finalized_account(account_id, first_nonce); },
+                 std::move(on_done));
 }
 
 void Pipeline::prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids,
                                    std::function<void(std::optional<IdProof>)> on_done) {
-  run_job(
-      commit_queue_,
-      [this, account_id, ids = std::move(ids)]() -> std::optional<IdProof> {
-        try {
-          return committer_->prove_finalized_ids(account_id, ids);
-        } catch (const IdPageError&) {
-          return std::nullopt;
-        }
-      },
-      std::move(on_done));
+  run_commit_job([this, account_id, ids = std::move(ids)] { return committer_->prove_finalized_ids(account_id, ids); },
+                 std::move(on_done));
 }
 
-void Pipeline::pin_finalized_ids(std::function<void(const Hash&, IdTries)> on_done) {
-  run_job(
-      commit_queue_,
+void Pipeline::pin_finalized_ids(std::function<void(std::optional<PinnedIds>)> on_done) {
+  run_commit_job(
       [this, id_store = id_store_] {
-        return std::pair(compute_tree_root(committer_->prove_finalized_account(0, /*first_nonce=*/0)).value(),
-                         id_store->pin_tries());
+        return PinnedIds{compute_tree_root(committer_->prove_finalized_account(0, /*first_nonce=*/0)).value(),
+                         id_store->pin_tries()};
       },
-      [on_done = std::move(on_done)](std::pair<Hash, IdTries> pinned) {
-        on_done(pinned.first, std::move(pinned.second));
-      });
+      std::move(on_done));
 }
 
 BlockKey Pipeline::get_key(Height height) const {

@@ -26,15 +26,23 @@ struct TailBlock {
   ExecutedBlockPtr executed;
   /// Null until the block is committed.
   CommittedBlockPtr committed;
+  /// What undoing the block reads. Null if it has no ids.
+  IdReadSetPtr id_read_set;
   /// Running total of transactions up to and including this block.
   uint64_t transaction_total = 0;
 
   BlockKey get_key() const { return ordered->block->get_key(); }
 };
 
+/// The root of the account tree, and the ids, of one finalized height.
+struct PinnedIds {
+  Hash tree_root;
+  IdTries tries;
+};
+
 /// The three cursors of a producer: finalized <= committed <= executed. Only the protocol thread moves them. A large
 /// block executes on a second thread. The state tree lives on a third, which applies calls in the order in which they
-/// are made here.
+/// are made here. Once one of them fails to read a page of ids, all are skipped until replace_state().
 class Pipeline {
  public:
   /// Calls `on_committed` for each block, by ascending height, when its header is known.
@@ -64,15 +72,16 @@ class Pipeline {
   /// must be empty. Until `on_done`, the executor is `empty_executor`, and no block may be executed.
   void replace_state(std::unique_ptr<Executor> empty_executor, std::function<LedgerState()> load, Callback on_done);
 
-  // The next two take the height of an executed block. `on_done` is called even if that block is dropped meanwhile.
+  // The next two take the height of an executed block. `on_done` is called even if that block is dropped meanwhile, but
+  // not if the call is skipped.
   void build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done);
   void compute_checkpoint(Height height, uint32_t transaction_index, std::function<void(Checkpoint)> on_done);
-  void prove_finalized_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done);
-  /// Passes nothing to `on_done` if a page of ids cannot be read.
+  // The next three pass nothing to `on_done` if a page of ids cannot be read.
+  void prove_finalized_account(AccountId account_id, Nonce first_nonce,
+                               std::function<void(std::optional<AccountProof>)> on_done);
   void prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids,
                            std::function<void(std::optional<IdProof>)> on_done);
-  /// Passes the root of the account tree, and the ids, of the current finalized height to `on_done`.
-  void pin_finalized_ids(std::function<void(const Hash&, IdTries)> on_done);
+  void pin_finalized_ids(std::function<void(std::optional<PinnedIds>)> on_done);
 
   Height get_finalized_height() const { return finalized_header_.height; }
   Height get_committed_height() const { return committed_height_; }
@@ -100,6 +109,13 @@ class Pipeline {
   const std::shared_ptr<IdStore>& get_id_store() const { return id_store_; }
 
  private:
+  /// Returns nothing if the call is skipped, or throws IdPageError. Only for jobs of commit_queue_.
+  template <typename Call>
+  std::optional<std::invoke_result_t<const Call&>> call_committer(const Call& call);
+  template <typename Call, typename OnDone>
+  void run_commit_job(Call call, OnDone on_done);
+  void submit_commit_job(Callback call);
+  void select_read_set(const OrderedBlock& block);
   void append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed);
   void store_committed_block(CommittedBlockPtr committed);
 
@@ -108,6 +124,8 @@ class Pipeline {
   std::unique_ptr<Executor> executor_;
   /// Used only by jobs of commit_queue_.
   std::unique_ptr<Committer> committer_;
+  /// An IdPageError has left committer_ within a call. Used only by jobs of commit_queue_.
+  bool has_committer_failed_ = false;
   std::shared_ptr<IdStore> id_store_;
   IdPrefetcher prefetcher_;
   std::function<void(const BlockHeader&)> on_committed_;
@@ -116,6 +134,8 @@ class Pipeline {
   uint64_t memory_weight_ = 0;
   std::deque<TailBlock> tail_;
   OrderedBlockPtr running_block_;
+  /// That of the block that is being executed.
+  IdReadSetPtr id_read_set_;
   std::set<Height> ambiguous_heights_;
   Height committed_height_;
   Height commit_requested_height_;

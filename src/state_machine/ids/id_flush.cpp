@@ -48,11 +48,12 @@ void IdFlush::sync() {
 }
 
 void IdFlush::adopt_pages() {
-  if (written_buckets_.empty()) return;
-  const auto file = std::make_shared<IdPageFile>(store_->get_page_directory(), file_number_);
+  const auto file =
+      written_buckets_.empty() ? nullptr : std::make_shared<IdPageFile>(store_->get_page_directory(), file_number_);
   for (const auto& [account_id, bucket, offset] : written_buckets_) {
     adopt_id_page(*store_->get_root(account_id), *bucket, {file, offset, bucket->bucket_entry_count});
   }
+  is_adopted_ = true;
 }
 
 void flush_ids_to_scratch_file(const std::shared_ptr<IdStore>& store, uint64_t buffer_size_max, uint64_t file_number) {

@@ -8,12 +8,15 @@ namespace proofledger {
 
 /// Writes some buckets of a pinned state to one new page file, and describes all of them for a snapshot. The store's
 /// views may be used meanwhile, but one store has one flush at a time. A flush that is abandoned or throws IoError has
-/// changed nothing in the store, and leaves at most an unused file. Blocking.
+/// changed no id, and leaves at most an unused file; see IdStore::is_buffer_full(). Blocking.
 class IdFlush {
  public:
   /// `tries` are a result of store->pin_tries(). `store` must have a page directory. See IdPageWriter for
   /// `file_number`. It creates no file yet.
   IdFlush(std::shared_ptr<IdStore> store, IdTries tries, const IdFlushLimits& limits, uint64_t file_number);
+  IdFlush(const IdFlush&) = delete;
+  IdFlush& operator=(const IdFlush&) = delete;
+  ~IdFlush() { store_->is_buffer_full_ = !is_adopted_ && plan_.exceeds_buffer_limit(); }
 
   const IdFlushPlan& get_plan() const { return plan_; }
   /// Returns the files that the stored buckets may refer to.
@@ -43,6 +46,7 @@ class IdFlush {
   IdBucketCursor cursor_;
   std::optional<IdPageWriter> writer_;
   std::vector<WrittenBucket> written_buckets_;
+  bool is_adopted_ = false;
 };
 
 /// Flushes a store that needs no snapshot, and removes the new file at once. Its space is freed when it is closed.

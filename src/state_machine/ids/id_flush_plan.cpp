@@ -48,6 +48,9 @@ uint32_t IdFlushPlan::compute_priority(const IdBucket& bucket, size_t buffered_c
 }
 
 void IdFlushPlan::plan_buffers(const PriorityClasses& classes, uint64_t buffer_size_max) {
+  uint64_t buffer_size = 0;
+  for (const PriorityClass& priority_class : classes) buffer_size += priority_class.buffer_size;
+  exceeds_buffer_limit_ = buffer_size > buffer_size_max;
   buffer_allowance_ = buffer_size_max;
   for (; threshold_priority_ < priority_max && classes.at(threshold_priority_).buffer_size <= buffer_allowance_;
        ++threshold_priority_) {

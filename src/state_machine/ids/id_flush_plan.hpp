@@ -24,6 +24,8 @@ class IdFlushPlan {
   bool select_bucket(const IdBucket& bucket, const IdBucket::Storage& storage);
 
   uint64_t get_entry_count() const { return entry_count_; }
+  /// Returns true if the buffers exceed the limit's buffer_size_max before the flush.
+  bool exceeds_buffer_limit() const { return exceeds_buffer_limit_; }
   /// Returns an upper bound on the size of the new pages. It is 0 if no bucket is selected.
   uint64_t get_page_size_max() const { return page_size_max_; }
   /// Returns an upper bound on the size of the stored buckets.
@@ -54,6 +56,7 @@ class IdFlushPlan {
   void plan_compaction(const IdFlushLimits& limits);
 
   uint64_t entry_count_ = 0;
+  bool exceeds_buffer_limit_ = false;
   uint64_t page_size_max_ = 0;
   uint64_t bucket_size_max_ = 0;
   /// Buckets of a higher priority are selected, and those of this one once `buffer_allowance_` is spent.

@@ -62,6 +62,21 @@ IdNodePtr IdStore::get_root(AccountId account_id) const {
   return tries_.get_root(account_id);
 }
 
+Height IdStore::get_settled_height() const {
+  const std::lock_guard lock(mutex_);
+  return retained_heights_.empty() ? height_.load() : *retained_heights_.begin();
+}
+
+Height IdStore::retain_height() const {
+  const std::lock_guard lock(mutex_);
+  return *retained_heights_.insert(height_);
+}
+
+void IdStore::release_height(Height height) const {
+  const std::lock_guard lock(mutex_);
+  retained_heights_.erase(retained_heights_.find(height));
+}
+
 IdTries IdStore::pin_tries() {
   const std::lock_guard lock(mutex_);
   return tries_.create_copy();

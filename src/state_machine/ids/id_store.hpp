@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "chain/outcome.hpp"
 #include "ids/id_trie.hpp"
@@ -14,6 +15,13 @@ struct AccountSlot {
   IdSlot slot;
 
   auto operator<=>(const AccountSlot&) const = default;
+};
+
+/// One call of IdView::set_state().
+struct IdChange {
+  AccountSlot key;
+  uint8_t index = 0;
+  AttemptState state = AttemptState::unused;
 };
 
 /// The id tries of all accounts. Copies share their nodes and the chunks of the table.
@@ -68,10 +76,12 @@ class IdStore {
   bool has_pages() const;
   /// Returns true once a read of a page has failed. The holder must then replace this state.
   bool has_failed() const;
+  /// Returns true if the last IdFlush was abandoned with more than its buffer_size_max in the buffers.
+  bool is_buffer_full() const { return is_buffer_full_; }
 
   IdNodePtr get_root(AccountId account_id) const;
-  /// Returns 0 until a block has been finalized.
-  Height get_height() const { return height_; }
+  /// Returns a height up to which the store, and each of its IdReadSets, has all states. It is 0 at first.
+  Height get_settled_height() const;
   /// Returns the current state, which later blocks do not change.
   IdTries pin_tries();
 
@@ -85,8 +95,13 @@ class IdStore {
   bool scrub_pages(IdBucketCursor& cursor, size_t bucket_count) const;
 
  private:
+  friend class IdFlush;
+  friend class IdReadSet;
   friend class IdTrieView;
 
+  /// Returns the current height. get_settled_height() does not exceed it until release_height().
+  Height retain_height() const;
+  void release_height(Height height) const;
   IdPage find_page(const AccountSlot& key) const;
 
   std::shared_ptr<IdPageDirectory> page_directory_;
@@ -95,6 +110,8 @@ class IdStore {
   IdTries tries_;
   /// Rises after `tries_` has all states up to that height.
   std::atomic<Height> height_ = 0;
+  mutable std::multiset<Height> retained_heights_;
+  std::atomic<bool> is_buffer_full_ = false;
 };
 
 }  // namespace proofledger

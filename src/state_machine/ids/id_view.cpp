@@ -56,6 +56,7 @@ AttemptState IdOverlayView::read_state(const AccountSlot& key, uint32_t index,
   if (entry != entries_.end() && entry->second.executed.get_state(index) != AttemptState::unused) {
     return (entry->second.*version).get_state(index);
   }
+  if (const AttemptStates* states = read_set_ ? read_set_->find_states(key) : nullptr) return states->get_state(index);
   return read_id_states(store_->get_root(key.account_id), key.slot).get_state(index);
 }
 
@@ -78,7 +79,8 @@ void IdOverlayView::finalize(Height height) {
     }
     finalized_blocks_.push_back(std::move(unfinalized_blocks_.front()));
   }
-  for (; !finalized_blocks_.empty() && finalized_blocks_.front().height <= store_->get_height();
+  const Height settled_height = store_->get_settled_height();
+  for (; !finalized_blocks_.empty() && finalized_blocks_.front().height <= settled_height;
        finalized_blocks_.pop_front()) {
     for (const IdChange& change : finalized_blocks_.front().changes) erase_state(change.key, change.index);
   }

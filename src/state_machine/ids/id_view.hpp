@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "ids/id_store.hpp"
+#include "ids/id_read_set.hpp"
 
 namespace proofledger {
 
@@ -23,13 +23,6 @@ class IdView {
   virtual void finalize(Height height) = 0;
 };
 
-/// One call of IdView::set_state().
-struct IdChange {
-  AccountSlot key;
-  uint8_t index = 0;
-  AttemptState state = AttemptState::unused;
-};
-
 /// The executor's view, which hashes nothing. It keeps each change in memory until the store has it.
 class IdOverlayView final : public IdView {
  public:
@@ -41,6 +34,9 @@ class IdOverlayView final : public IdView {
   void set_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index, AttemptState state) override;
   void unset_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index) override;
   void finalize(Height height) override;
+
+  /// Replaces the previous one. `read_set` is null, or a complete one of this view's store.
+  void set_read_set(IdReadSetPtr read_set) { read_set_ = std::move(read_set); }
 
  private:
   struct OverlayEntry {
@@ -57,6 +53,7 @@ class IdOverlayView final : public IdView {
   void erase_state(const AccountSlot& key, uint32_t index);
 
   std::shared_ptr<const IdStore> store_;
+  IdReadSetPtr read_set_;
   /// Not a hash table, because senders choose the keys.
   std::map<AccountSlot, OverlayEntry> entries_;
   std::deque<ChangedBlock> unfinalized_blocks_;

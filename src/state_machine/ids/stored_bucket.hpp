@@ -24,6 +24,8 @@ struct StoredBucket {
   AccountId account_id = 0;
   std::optional<StoredPage> page;
   IdEntries buffer;
+
+  size_t get_entry_count() const { return page ? page->bucket.bucket_entry_count : buffer.size(); }
 };
 
 /// Returns the buckets of stored ones. Blocking.

@@ -56,6 +56,11 @@ class SequentialExecutor final : public Executor {
     for (const Account& account : accounts) initial_totals_.add_balance(account.currency, account.balance);
   }
 
+  void set_id_read_set(IdReadSetPtr read_set) override {
+    const auto pause = pause_execution();
+    ids_.set_read_set(std::move(read_set));
+  }
+
   ExecutedBlockPtr replay_block(BlockPtr block, const std::optional<Hash>& next_membership_hash) override {
     start_block(std::move(block));
     TransitionContext& context = running_->context;

@@ -11,6 +11,7 @@
 
 namespace proofledger {
 
+class IdReadSet;
 class IdStore;
 
 struct HashedMembership {
@@ -60,6 +61,9 @@ class Executor {
   virtual void append_accounts(std::span<const Account> accounts) = 0;
   /// Replaces the genesis registry in the initial state. Only before the first execute_block().
   virtual void set_registry(const Registry& registry) = 0;
+
+  /// Later calls read no page for the slots of `read_set`, which may be null. See IdOverlayView::set_read_set().
+  virtual void set_id_read_set(std::shared_ptr<const IdReadSet> read_set) = 0;
 
   /// `block` must have the height after get_executed_height().
   ExecutedBlockPtr execute_block(BlockPtr block) { return replay_block(std::move(block), std::nullopt); }

@@ -1,7 +1,6 @@
 #include "history/snapshot_ids.hpp"
 #include "simulation/scenarios/history_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -137,9 +136,7 @@ TEST_F(PagedIdsTest, PageThatFailsAfterItsPrefetchDoesNotStopTheNode) {
       cluster.get_simulator().run_until([&] { return target.get_number("id_page_reads_total") > read_count; }, 5s));
   corrupt_all_pages(target);
   std::ignore = cluster.get_simulator().run_until([&] { return !target.host.is_running(); }, 5s);
-  expect_known_failure("a page that fails between its prefetch and its commitment stops the node",
-                       [&] { EXPECT_EQ(target.host.get_io_error(), std::nullopt); });
-  target.start_if_stopped();
+  ASSERT_EQ(target.host.get_io_error(), std::nullopt);
   cluster.get_network().heal();
   cluster.start_load({.transactions_per_second = 200});
   wait_for_repair(target);
@@ -214,11 +211,20 @@ TEST_F(PagedIdsTest, NewKeysAreRefusedWhileNoHolderCanFlushItsBuffers) {
     if (index % 100 == 0) cluster.run_for(50ms);
   }
   cluster.run_for(5s);
-  expect_known_failure("admission does not limit the id entries that wait in memory for a snapshot",
-                       [&] { EXPECT_FALSE(last_payment->record.has_value()); });
+  EXPECT_FALSE(last_payment->record.has_value());
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.get_member(make_producer_id(index)).host.get_file_system().set_capacity(std::nullopt);
+  }
+  cluster.wait_until("the last payment is final", [&] { return last_payment->record.has_value(); });
 }
 
-TEST_F(PagedIdsTest, KeysOnUncachedPagesAreRefusedAboveTheRateOfTheStore) {
+class SlowPagesTest : public PagedIdsTest {
+ protected:
+  SlowPagesTest()
+      : PagedIdsTest(make_paged_options(1000s, {.settings = {.ingress = {.id_page_reads_per_second = 30'000}}})) {}
+};
+
+TEST_F(SlowPagesTest, KeysOnUncachedPagesAreRefusedAboveTheRateOfTheStore) {
   stop_load();
   Workload& workload = cluster.get_workload();
   const auto count_refusals = [&] {
@@ -226,15 +232,14 @@ TEST_F(PagedIdsTest, KeysOnUncachedPagesAreRefusedAboveTheRateOfTheStore) {
   };
   const uint64_t refusal_count = count_refusals();
   const uint64_t read_count = target.get_number("id_page_reads_total");
-  // 100,000 keys a second, which is over three times the rate in journal/decisions/storage/id-store.md.
+  // 100,000 keys a second, which is over three times id_page_reads_per_second.
   for (uint32_t index = 0; index < 10'000; ++index) {
     workload.submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
     if (index % 100 == 0) cluster.run_for(1ms);
   }
   cluster.finish();
   ASSERT_GE(target.get_number("id_page_reads_total"), read_count + 10'000);
-  expect_known_failure("admission does not limit the reads of uncached pages",
-                       [&] { EXPECT_GT(count_refusals(), refusal_count); });
+  EXPECT_GT(count_refusals(), refusal_count);
 }
 
 TEST_F(PagedIdsTest, SourceOfCorruptPagesRepairsItselfAndIsNotBanned) {
@@ -307,8 +312,8 @@ TEST_F(ScrubbedIdsTest, IdleHolderFindsCorruptPages) {
   expect_first_key_paid_once();
 }
 
-/// Replay is impossible, and each holder has one snapshot, in which the page of another bucket is corrupt.
-class DamagedHoldersTest : public ScrubbedIdsTest {
+/// After damage_holder() for all, replay is impossible, and each holder has one snapshot with one corrupt page.
+class DamagedSnapshotsTest : public ScrubbedIdsTest {
  protected:
   struct Damage {
     ClusterMember* holder = nullptr;
@@ -318,22 +323,14 @@ class DamagedHoldersTest : public ScrubbedIdsTest {
     DiskImage image;
   };
 
-  DamagedHoldersTest() {
-    cluster.finish();
-    const Height height = cluster.get_finalized_height();
-    for (uint32_t index = 0; index < 4; ++index) {
-      const ClusterMember& holder = cluster.get_member(make_producer_id(index));
-      cluster.wait_until("a snapshot has all ids", [&] { return holder.get_number("snapshot_height") >= height; });
-    }
-    cluster.run_for(2s);
-    for (uint32_t index = 0; index < 4; ++index) damages.push_back(damage_holder(index));
+  void wait_for_failures() {
     for (const Damage& damage : damages) {
       cluster.wait_until("the page has failed",
                          [&] { return damage.holder->get_number("id_store_failures_total") > 0; });
     }
   }
 
-  Damage damage_holder(uint32_t index) {
+  Damage damage_holder(uint32_t index, uint32_t bucket_index) {
     ClusterMember& holder = cluster.get_member(make_producer_id(index));
     SimulatedFileSystem& disk = holder.host.get_file_system();
     prune_snapshots(disk, snapshot_directory, 1);
@@ -343,7 +340,7 @@ class DamagedHoldersTest : public ScrubbedIdsTest {
     const auto directory = std::make_shared<IdPageDirectory>(disk, snapshot_directory, 0);
     SnapshotBucketReader buckets = SnapshotBucketReader::open(reader, directory).value();
     IdPage page;
-    for (uint32_t count = 0; count <= index; ++count) page = buckets.read_bucket().value().second->get_page();
+    for (uint32_t count = 0; count <= bucket_index; ++count) page = buckets.read_bucket().value().second->get_page();
     const auto page_path = get_id_page_file_path(snapshot_directory, page.file->get_number());
     disk.flip_bit(page_path, 8 * page.offset);
     disk.flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
@@ -357,7 +354,44 @@ class DamagedHoldersTest : public ScrubbedIdsTest {
   std::vector<Damage> damages;
 };
 
-TEST_F(DamagedHoldersTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
+TEST_F(DamagedSnapshotsTest, PagesOfSnapshotsWithDifferentIdsAreCombined) {
+  for (uint32_t index = 0; index < 4; ++index) cluster.get_member(make_producer_id(index)).host.crash();
+  std::set<std::filesystem::path> snapshot_paths;
+  for (uint32_t index = 0; index < 4; ++index)
+    snapshot_paths.insert(damages.emplace_back(damage_holder(index, index)).snapshot_path);
+  ASSERT_EQ(snapshot_paths.size(), 4);
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  wait_for_failures();
+  cluster.wait_until_ready();
+  const Submission& repeated = cluster.get_workload().submit_payment(treasury, "first", {1, 2});
+  cluster.wait_until("the repeated key has a receipt", [&] { return repeated.record.has_value(); });
+  EXPECT_EQ(repeated.record, first_payment.record);
+  wait_for_progress();
+}
+
+/// All snapshots have the same ids. Holder `index` has lost the page of the bucket `index * bucket_index_step`.
+class DamagedHoldersTest : public DamagedSnapshotsTest {
+ protected:
+  explicit DamagedHoldersTest(uint32_t bucket_index_step = 1) {
+    cluster.finish();
+    const Height height = cluster.get_finalized_height();
+    for (uint32_t index = 0; index < 4; ++index) {
+      const ClusterMember& holder = cluster.get_member(make_producer_id(index));
+      cluster.wait_until("a snapshot has all ids", [&] { return holder.get_number("snapshot_height") >= height; });
+    }
+    cluster.run_for(2s);
+    for (uint32_t index = 0; index < 4; ++index) damages.push_back(damage_holder(index, index * bucket_index_step));
+    wait_for_failures();
+  }
+};
+
+/// No holder has the first page.
+class LostPageTest : public DamagedHoldersTest {
+ protected:
+  LostPageTest() : DamagedHoldersTest(/*bucket_index_step=*/0) {}
+};
+
+TEST_F(LostPageTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
   for (const Damage& damage : damages) damage.holder->restart();
   cluster.run_for(10s);
   for (const Damage& damage : damages) {
@@ -391,8 +425,7 @@ TEST_F(DamagedHoldersTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
 TEST_F(DamagedHoldersTest, StateIsRebuiltFromTheIntactPagesOfSeveralHolders) {
   const Submission& payment = cluster.get_workload().submit_payment(treasury, "second", {1, 1});
   cluster.run_for(60s);
-  expect_known_failure("holders do not combine the intact pages of their damaged snapshots",
-                       [&] { EXPECT_TRUE(payment.record.has_value()); });
+  EXPECT_TRUE(payment.record.has_value());
 }
 
 TEST_F(ScrubbedIdsTest, QuarantinedSnapshotIsRemovedAfterAReplay) {
