@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "history/damaged_snapshot.hpp"
 #include "history/snapshot_quarantine.hpp"
 #include "ids/modelled_id_store.hpp"
 #include "storage/disk_faults.hpp"
@@ -51,6 +52,28 @@ class SnapshotIdsTest : public testing::Test {
   SimulatedFileSystem disk;
   ModelledIdStore ids{disk, snapshot_directory};
 };
+
+TEST_F(SnapshotIdsTest, QuarantinedSnapshotWithoutItsPageFileIsRewritten) {
+  const std::filesystem::path page_path = write_one_snapshot(1000);
+  quarantine_snapshot(disk, get_snapshot_path(snapshot_directory, ids.height));
+  const SnapshotFile file = list_snapshot_files(disk, snapshot_directory).at(0);
+  ASSERT_EQ(file.height, ids.height);
+  const auto read_buckets = [&] {
+    BucketReplacements buckets;
+    const auto visit = [&](AccountId account_id, const IdNode& bucket, const BucketEntryReader& read_entries) {
+      if (auto entries = read_entries()) buckets[{account_id, bucket.prefix.bits}] = std::move(*entries);
+      return true;
+    };
+    EXPECT_TRUE(scan_snapshot_buckets(disk, file.path, visit));
+    return buckets;
+  };
+  const BucketReplacements buckets = read_buckets();
+  disk.remove_file(page_path);
+  ASSERT_LT(read_buckets().size(), buckets.size());
+  ASSERT_TRUE(rewrite_snapshot(disk, file, buckets));
+  EXPECT_EQ(verify_snapshot(disk, ids.height), "ok");
+  expect_modelled_ids(load_ids(disk, ids.height).value(), ids.models);
+}
 
 TEST_F(SnapshotIdsTest, RetainedSnapshotsKeepTheirPages) {
   IdModels previous_models;

@@ -330,7 +330,8 @@ class DamagedSnapshotsTest : public ScrubbedIdsTest {
     }
   }
 
-  Damage damage_holder(uint32_t index, uint32_t bucket_index) {
+  /// The damaged bucket is the first for which `is_selected(bucket_index, bucket)` holds.
+  Damage damage_holder(uint32_t index, const std::function<bool(uint32_t, const IdBucket&)>& is_selected) {
     ClusterMember& holder = cluster.get_member(make_producer_id(index));
     SimulatedFileSystem& disk = holder.host.get_file_system();
     prune_snapshots(disk, snapshot_directory, 1);
@@ -339,8 +340,9 @@ class DamagedSnapshotsTest : public ScrubbedIdsTest {
     SnapshotReader reader = SnapshotReader::open(disk, path).value();
     const auto directory = std::make_shared<IdPageDirectory>(disk, snapshot_directory, 0);
     SnapshotBucketReader buckets = SnapshotBucketReader::open(reader, directory).value();
-    IdPage page;
-    for (uint32_t count = 0; count <= bucket_index; ++count) page = buckets.read_bucket().value().second->get_page();
+    IdBucketPtr bucket = buckets.read_bucket().value().second;
+    for (uint32_t count = 0; !is_selected(count, *bucket); ++count) bucket = buckets.read_bucket().value().second;
+    const IdPage page = bucket->get_page();
     const auto page_path = get_id_page_file_path(snapshot_directory, page.file->get_number());
     disk.flip_bit(page_path, 8 * page.offset);
     disk.flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
@@ -355,10 +357,25 @@ class DamagedSnapshotsTest : public ScrubbedIdsTest {
 };
 
 TEST_F(DamagedSnapshotsTest, PagesOfSnapshotsWithDifferentIdsAreCombined) {
+  // Between the last snapshots of any two holders, random keys change every bucket of the treasury.
+  for (uint32_t index = 0; index < 4; ++index) {
+    ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    holder.skips_periodic_snapshots = true;
+    holder.restart();
+    cluster.wait_until_ready();
+    for (uint32_t count = 0; count < 200; ++count) {
+      cluster.get_workload().submit_payment(treasury, fmt::format("{}/{}/new", index, count), {1, 1});
+    }
+    cluster.run_for(5s);
+  }
   for (uint32_t index = 0; index < 4; ++index) cluster.get_member(make_producer_id(index)).host.crash();
   std::set<std::filesystem::path> snapshot_paths;
-  for (uint32_t index = 0; index < 4; ++index)
-    snapshot_paths.insert(damages.emplace_back(damage_holder(index, index)).snapshot_path);
+  for (uint32_t index = 0; index < 4; ++index) {
+    // Buckets split, so equal indexes in two snapshots would say nothing about their ids.
+    const IdSlot slot{{0, 0, 0, 0, static_cast<uint8_t>(64 * index)}};
+    const auto has_slot = [&](uint32_t, const IdBucket& bucket) { return bucket.prefix.matches(slot); };
+    snapshot_paths.insert(damages.emplace_back(damage_holder(index, has_slot)).snapshot_path);
+  }
   ASSERT_EQ(snapshot_paths.size(), 4);
   for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
   wait_for_failures();
@@ -380,7 +397,10 @@ class DamagedHoldersTest : public DamagedSnapshotsTest {
       cluster.wait_until("a snapshot has all ids", [&] { return holder.get_number("snapshot_height") >= height; });
     }
     cluster.run_for(2s);
-    for (uint32_t index = 0; index < 4; ++index) damages.push_back(damage_holder(index, index * bucket_index_step));
+    for (uint32_t index = 0; index < 4; ++index) {
+      damages.push_back(
+          damage_holder(index, [&](uint32_t count, const IdBucket&) { return count == index * bucket_index_step; }));
+    }
     wait_for_failures();
   }
 };
