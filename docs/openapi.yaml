@@ -1077,6 +1077,7 @@ components:
         | `final` | `outcome` is final in block `height`. | false |
         | `expired` | The nonce is unused, and the expiry height has passed. Sign again, with the same nonce. | true |
         | `conflict` | Another operation used the nonce or id in block `height`. This one can never execute. | false |
+        | `ambiguous` | The `key` is unused, but an unmatched payment of the wallet's import may be its own. | false |
 
         A payment with an id also has `id`, `attempt` unless a look-up finds none, and with a receipt `state`. Only
         `final` with the state `applied` means paid. The state `failed` comes with `id_proof`, which shows that no later
@@ -1085,7 +1086,7 @@ components:
       required: [status, resubmit, finalized_height]
       additionalProperties: false
       properties:
-        status: {enum: [unknown, pending, final, expired, conflict]}
+        status: {enum: [unknown, pending, final, expired, conflict, ambiguous]}
         resubmit: {type: boolean}
         finalized_height: {$ref: "#/components/schemas/Height"}
         outcome: {$ref: "#/components/schemas/NonceOutcome"}
@@ -1162,7 +1163,7 @@ components:
       required: [status, resubmit]
       additionalProperties: false
       properties:
-        status: {enum: [unknown, pending, final, expired, conflict, refused]}
+        status: {enum: [unknown, pending, final, expired, conflict, ambiguous, refused]}
         resubmit: {type: boolean}
         outcome: {$ref: "#/components/schemas/NonceOutcome"}
         height: {$ref: "#/components/schemas/Height"}

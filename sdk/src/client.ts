@@ -7,7 +7,7 @@ import { derivePaymentId } from "./format/payment-id.js";
 import { type AccountName, createArgumentError, parseAccountName } from "./format/text.js";
 import { readStatement, type StatementPage, type StatementRange } from "./history/statement.js";
 import { type StreamedOutcome, type StreamOptions, streamOutcomes } from "./history/stream.js";
-import type { NonceKey, PaymentKey } from "./session/receipts.js";
+import type { NonceKey } from "./session/receipts.js";
 import { confirmReceipt } from "./session/saved-receipt.js";
 import { type AccountState, Session, type TransactionStatus } from "./session/session.js";
 import { ProducerPool } from "./transport/producer-pool.js";
@@ -15,6 +15,7 @@ import type { ConnectionOptions } from "./transport/producer.js";
 import type { FinalOutcome } from "./verification/proofs.js";
 import type { FinalRegistry } from "./verification/registry.js";
 import { createChainVerifier, type JsonInput, trustFields, type TrustOptions } from "./verifier.js";
+import { fetchKeyStatuses, type NamedKey } from "./wallet/unmatched-payments.js";
 import { Wallet, type WalletOptions } from "./wallet/wallet.js";
 
 export interface ClientOptions extends TrustOptions, Partial<ConnectionOptions> {
@@ -84,7 +85,8 @@ export class Client {
   async getStatuses(keys: readonly TransactionKey[]): Promise<TransactionStatus[]> {
     const rows = keys.map((key) => this.#parseKey(key));
     const scope = this.#session.createScope();
-    const payments = await this.#session.fetchPaymentStatuses(
+    const payments = await fetchKeyStatuses(
+      this.#session,
       scope,
       rows.filter((row) => "id" in row),
     );
@@ -116,14 +118,14 @@ export class Client {
     this.#session.pool.close();
   }
 
-  #parseKey(key: TransactionKey): PaymentKey | NonceKey {
+  #parseKey(key: TransactionKey): NamedKey | NonceKey {
     const { sender, nonce, idempotencyKey }: { sender: AccountName; nonce?: unknown; idempotencyKey?: string } = key;
     const accountId = parseAccountName(sender);
     if (idempotencyKey === undefined) {
       return { sender: accountId, nonce: uint64.parse(typeof nonce === "bigint" ? String(nonce) : nonce, "nonce") };
     }
     if (nonce !== undefined) throw new LedgerError("request_invalid", "a key has both nonce and idempotencyKey");
-    return { accountId, id: derivePaymentId(this.chainId, accountId, idempotencyKey) };
+    return { accountId, id: derivePaymentId(this.chainId, accountId, idempotencyKey), idempotencyKey };
   }
 }
 

@@ -1,4 +1,5 @@
 #include "client/payer.hpp"
+#include "api/unmatched_payments.hpp"
 
 #include <gtest/gtest.h>
 

@@ -154,9 +154,10 @@ TEST_F(MatchingTest, RecordsOnlyTransactionsWithoutAKeyThatAnSdkMayHaveSent) {
   add_payment(3, make_sdk_transfer("lost"), Outcome::insufficient_funds);
   add_payment(4, make_sdk_transfer("lost"));
   const OriginalTransaction original{wallet_id, 4};
-  EXPECT_THAT(list_unmatched_records(history, matches, {derive_tagged_id(make_sdk_transfer("lost"), 0)}),
-              testing::UnorderedElementsAre(ImportedId{get_unmatched_marker_id()},
-                                            ImportedId{derive_reference_id(derive_key_reference("lost")), original}));
+  EXPECT_THAT(
+      list_unmatched_records(history, matches, {derive_tagged_id(make_sdk_transfer("lost"), 0)}),
+      testing::UnorderedElementsAre(ImportedId{get_unmatched_marker_id()}, ImportedId{derive_tag_id(0), original},
+                                    ImportedId{derive_reference_id(derive_key_reference("lost")), original}));
 }
 
 TEST_F(MatchingTest, ListsTheOtherPayoutsThatFitAFile) {

@@ -45,11 +45,11 @@ class PayoutPlanTest : public testing::Test {
 
   /// Returns "KEY@ATTEMPT;" for each row to send and "-KEY;" for each to cancel, or the error code.
   std::string plan_rows(const Rows& rows) {
-    const auto look_up = [&](std::span<const PaymentId> ids) {
+    const auto look_up = [&](std::span<const KeyedPayment> payments) {
       if (on_lookup) std::exchange(on_lookup, {})();
       std::vector<PaymentResult> results;
-      for (const PaymentId& id : ids)
-        results.push_back(ledger.contains(id) ? ledger.at(id) : PaymentResult{PaymentState::unused});
+      for (const KeyedPayment& payment : payments)
+        results.push_back(ledger.contains(payment.id) ? ledger.at(payment.id) : PaymentResult{PaymentState::unused});
       return results;
     };
     PayoutFile file = read_rows(rows);

@@ -47,12 +47,14 @@ inverted, so the import cannot derive those keys' ids, and a repeat paid again. 
 | **The import records ids derived from the reference, and from the operation and tag; clients look them up** | No ledger change. One more query for each payment or batch, only for wallets that have such records. |
 
 A marker id says that a wallet has records. Clients skip even that look-up for an account without a used nonce. The C++ `Payer` needs one account proof for this, once in its lifetime.
-A tag matches 1 in 65,536 other keys with an equal request, so it causes a refusal, and never returns the old receipt. A status or cancellation has no operation, and finds only a derived reference.
+A tag matches 1 in 65,536 other keys with an equal request, so it causes a refusal, and never returns the old receipt. A status or cancellation has no operation, so it first found only a derived reference, and showed a paid key as unused.
+The import now also records the tag of each applied payment by itself. A status with that tag is `ambiguous`, and a cancellation or abort is refused, because it would make every later status say "not paid".
+With N unmatched payments, that affects 1 - exp(-N / 65,536) of the unused keys: 1.5% for 1,000. Payments do not use this id, since they would be refused at the same rate.
 Failed transactions are recorded too, because their callers were told to pay under a new key.
 
 ## What no import can know
 
-In each case, two histories leave the same blocks, stores and files, and need different results.
+In each case, two histories leave the same blocks, stores and files, and need different results. A [review](../../reviews/import-and-draft-limits.md) has checked them.
 
 - **Which file a payout ran.** January's and February's rows are equal, and their ids were added afterwards. In one history payout 1 ran January's file, and in the other February's. The log has at most a hash of a
   name that the owner chose, which the file lacks. With swapped numbers, the stored 0.2.1 cluster's unpaid February row counted as paid. The import now refuses a number whenever another payout fits the file, until the owner

@@ -19,8 +19,11 @@ import { AccountCache, createImportError } from "./account-cache.js";
 import { ChainTracker, createHandoverSource } from "./chain-tracker.js";
 import { type NonceKey, type PaymentKey, type UsedAttempt, VerifiedResponse } from "./receipts.js";
 
-/** `unknown` and `pending` never show non-payment, because a transaction can be in flight. */
-export type TransactionStatus = FinalOutcome | { status: "unknown" | "pending" };
+/**
+ * `unknown` and `pending` never show non-payment, because a transaction can be in flight. A key is `ambiguous` if a
+ * payment that the wallet's import did not match may be its own.
+ */
+export type TransactionStatus = FinalOutcome | { status: "unknown" | "pending" | "ambiguous" };
 
 export interface AccountState extends FinalAccount {
   /** The balance after the executed blocks, which may be dropped. Not verified. */

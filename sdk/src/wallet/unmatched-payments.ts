@@ -5,7 +5,8 @@ import { LedgerError } from "../errors.js";
 import { encodeValue } from "../format/codec.js";
 import { hashBytes } from "../format/hash.js";
 import { format1OperationCodec, mapCosignatures, type Operation } from "../format/operation.js";
-import type { CallScope, Session } from "../session/session.js";
+import type { PaymentKey } from "../session/receipts.js";
+import type { CallScope, Session, TransactionStatus } from "../session/session.js";
 import type { FinalOutcome } from "../verification/proofs.js";
 import type { AttemptRunner } from "./attempt-runner.js";
 import { deriveReference, type Intent, matchesIntent } from "./intent.js";
@@ -14,7 +15,15 @@ function deriveUnmatchedId(input: Uint8Array): string {
   return `00000000${hashBytes("unmatched id", input).slice(0, 40)}ffffffff`;
 }
 
+function deriveReferenceId(idempotencyKey: string): string {
+  return deriveUnmatchedId(Buffer.from(deriveReference(idempotencyKey), "hex"));
+}
+
 /** Versions 0.2.0 and 0.2.1 signed a 16-bit tag of the key if the reference was the caller's. */
+function encodeKeyTag(idempotencyKey: string): Buffer {
+  return Buffer.from(hashBytes("idempotency tag", Buffer.from(idempotencyKey)).slice(0, 4), "hex").reverse();
+}
+
 function deriveTaggedId({ idempotencyKey, operation }: Intent): string {
   const canonical: Operation = mapCosignatures(operation, () => []);
   const legs = "legs" in canonical ? canonical.legs : undefined;
@@ -27,8 +36,37 @@ function deriveTaggedId({ idempotencyKey, operation }: Intent): string {
         Number(BigInt(left.amount) - BigInt(right.amount)),
     );
   const bytes = encodeValue(format1OperationCodec, { ...canonical, legs: sortedLegs } as Operation);
-  const tag = Buffer.from(hashBytes("idempotency tag", Buffer.from(idempotencyKey)).slice(0, 4), "hex").reverse();
-  return deriveUnmatchedId(Buffer.concat([bytes, tag]));
+  return deriveUnmatchedId(Buffer.concat([bytes, encodeKeyTag(idempotencyKey)]));
+}
+
+export interface NamedKey extends PaymentKey {
+  idempotencyKey: string;
+}
+
+/** Like `Session.fetchPaymentStatuses`, but an unused key also has the status of its unmatched payment. */
+export async function fetchKeyStatuses(
+  session: Session,
+  scope: CallScope,
+  keys: readonly NamedKey[],
+  hasNoEarlierKeys = false,
+): Promise<TransactionStatus[]> {
+  const statuses = await session.fetchPaymentStatuses(scope, keys, hasNoEarlierKeys);
+  const [indexes, recordKeys]: [number[], PaymentKey[]] = [[], []];
+  const accountScope = session.createScope();
+  for (const [index, { accountId, idempotencyKey }] of keys.entries()) {
+    if (statuses[index]?.status !== "unknown") continue;
+    if (!(await session.accounts.fetchHasNonces(accountScope, accountId))) continue;
+    indexes.push(index);
+    const ids = [deriveReferenceId(idempotencyKey), deriveUnmatchedId(encodeKeyTag(idempotencyKey))];
+    recordKeys.push(...ids.map((id) => ({ accountId, id })));
+  }
+  const records = await session.fetchPaymentStatuses(accountScope, recordKeys, hasNoEarlierKeys);
+  for (const [offset, index] of indexes.entries()) {
+    const [byReference, byTag] = records.slice(2 * offset, 2 * offset + 2);
+    if (byReference?.status === "final") statuses[index] = byReference;
+    else if (byTag?.status === "final") statuses[index] = { status: "ambiguous" };
+  }
+  return statuses;
 }
 
 /** Finds the old payment of a key that the wallet's import has left unused. The wallet must have the mode `ids`. */
@@ -41,10 +79,23 @@ export class UnmatchedPayments {
     private readonly runner: AttemptRunner,
   ) {}
 
-  /** Returns the outcome of the transaction with the reference that earlier versions derived from the key. */
-  async findOutcome(scope: CallScope, idempotencyKey: string, id: string): Promise<FinalOutcome | undefined> {
+  /** Returns the result of a cancellation or abort, or undefined if no unmatched payment can be that of the key. */
+  async findOutcome(
+    scope: CallScope,
+    idempotencyKey: string,
+    id: string,
+  ): Promise<FinalOutcome | LedgerError | undefined> {
     if (!(await this.#checkRecords(scope))) return undefined;
-    return this.#findRecord(scope, id, deriveUnmatchedId(Buffer.from(deriveReference(idempotencyKey), "hex")));
+    const [result, taggedResult] = await Promise.all([
+      this.#findRecord(scope, id, deriveReferenceId(idempotencyKey)),
+      this.#findRecord(scope, id, deriveUnmatchedId(encodeKeyTag(idempotencyKey))),
+    ]);
+    if (result !== undefined || taggedResult === undefined) return result;
+    return new LedgerError(
+      "possible_duplicate",
+      `an earlier version may have paid idempotencyKey ${JSON.stringify(idempotencyKey)}: the wallet's import found no key ` +
+        `for nonce ${taggedResult.transaction.nonce ?? ""}, which was applied and has its 16-bit tag. This request had no effect`,
+    );
   }
 
   /** Returns the result of a repeated request, or undefined if `intent` is none. */
@@ -53,7 +104,7 @@ export class UnmatchedPayments {
     const { idempotencyKey, operation, hasDefaultReference } = intent;
     const isTagged = ("reference" in operation && hasDefaultReference !== true) || operation.kind === "open_account";
     const [result, equalResult] = await Promise.all([
-      this.findOutcome(scope, idempotencyKey, id),
+      this.#findRecord(scope, id, deriveReferenceId(idempotencyKey)),
       isTagged ? this.#findRecord(scope, id, deriveTaggedId(intent)) : undefined,
     ]);
     const name = `idempotencyKey ${JSON.stringify(idempotencyKey)}`;

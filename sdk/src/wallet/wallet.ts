@@ -35,7 +35,7 @@ import {
   type PaymentRequest,
   type RotateKeyRequest,
 } from "./requests.js";
-import { UnmatchedPayments } from "./unmatched-payments.js";
+import { fetchKeyStatuses, UnmatchedPayments } from "./unmatched-payments.js";
 
 export interface WalletOptions {
   account: AccountName;
@@ -225,10 +225,9 @@ export class Wallet {
   /** Returns the outcome of the key's last attempt. It sends no transaction. */
   async getStatus(idempotencyKey: string): Promise<TransactionStatus> {
     const [scope, id] = [this.#session.createScope(), this.#deriveId(idempotencyKey)];
-    const keys = [{ accountId: this.accountId, id }];
-    const [status] = await this.#session.fetchPaymentStatuses(scope, keys, this.#hasNoEarlierKeys);
-    if (status?.status !== "unknown") return status as TransactionStatus;
-    return (await this.#unmatchedPayments.findOutcome(scope, idempotencyKey, id)) ?? status;
+    const keys = [{ accountId: this.accountId, id, idempotencyKey }];
+    const [status] = await fetchKeyStatuses(this.#session, scope, keys, this.#hasNoEarlierKeys);
+    return status as TransactionStatus;
   }
 
   #deriveId(idempotencyKey: string): string {

@@ -109,6 +109,65 @@ void describe("the import of a store that an earlier SDK wrote", { concurrency: 
     });
   }
 
+  test("no status shows a paid key of a lost store as unused", async () => {
+    const { account, runImport, keysPath } = await prepareWallet("0.2.1");
+    await removeKeys(keysPath, /^paid/);
+    await acceptUnmatched(runImport);
+    const [keys, expected] = [
+      ["paid-default", "paid-custom", "new-key"],
+      ["final", "ambiguous", "unknown"],
+    ];
+    const listStatuses = (rows: { status: string }[]) => rows.map(({ status }) => status);
+    const wallet = await cluster.createWallet(account);
+    assert.deepEqual(listStatuses(await Promise.all(keys.map((key) => wallet.getStatus(key)))), expected);
+    const clientKeys = keys.map((idempotencyKey) => ({ sender: account, idempotencyKey }));
+    assert.deepEqual(listStatuses(await cluster.createClient().getStatuses(clientKeys)), expected);
+
+    await cluster.waitForProducers();
+    const fetchStatus = (key: string) =>
+      cluster.fetchJson<{ status: string }>(`/v1/accounts/${account}/payment?key=${key}`);
+    assert.deepEqual(listStatuses(await Promise.all(keys.map(fetchStatus))), expected);
+    const { results } = await cluster.fetchJson<{ results: { status: string; state?: string }[] }>(
+      "/v1/payments/status",
+      { payments: keys.map((key) => ({ account_id: account, key })) },
+    );
+    assert.deepEqual(listStatuses(results), expected);
+    assert.equal(results[0]?.state, "applied");
+
+    const idempotencyKey = "paid-custom";
+    await assert.rejects(wallet.cancelKey({ idempotencyKey }), { code: "possible_duplicate" });
+    await assert.rejects(wallet.abortAttempt({ idempotencyKey, attempt: 0 }), { code: "possible_duplicate" });
+    for (const command of ["status", "cancel"]) {
+      const result = cluster.runCommand(
+        "wallet",
+        command,
+        "--wallet",
+        String(account),
+        "--idempotency-key",
+        idempotencyKey,
+      );
+      assert.match(await readFailure(result), /possible_duplicate/);
+    }
+
+    const planPayout = async (key: string, reference: string) => {
+      const path = `${keysPath}.payout.csv`;
+      await writeFile(path, `id,recipient,amount,reference\n${key},1,0.01,${reference}\n`);
+      const source = ["--from", String(account), "--currency", "USD", "--count", "1", "--total", "0.01"];
+      return cluster.runCommand(
+        "payout",
+        path,
+        ...source,
+        "--results",
+        `${path}.out`,
+        "--plain-ids",
+        "--resume",
+        "--dry-run",
+      );
+    };
+    assert.deepEqual((await planPayout("paid-default", "")).outcomes, { applied: 1 });
+    assert.match(await readFailure(planPayout("paid-custom", "paid")), /possible_duplicate/);
+  });
+
   test("0.1.0: an equal transfer of another program at a reserved nonce is not taken for the key's", async () => {
     const { account, runImport, runDefaultImport, keysPath } = await prepareWallet("0.1.0");
     const operation = { ...createTransferOperation("unsent"), currency: undefined };

@@ -353,6 +353,10 @@ Status Client::check_chain() {
   return tl::unexpected(state_->mismatch.make_error());
 }
 
+size_t Client::get_producer_count() {
+  return state_->wait_for_callback<size_t>([&](const auto& on_done) { on_done(state_->core->get_producer_count()); });
+}
+
 ClientStatistics Client::get_statistics() {
   return state_->wait_for_callback<ClientStatistics>(
       [&](const auto& on_done) { on_done(state_->core->get_statistics()); });

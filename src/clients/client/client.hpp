@@ -81,6 +81,11 @@ class Client {
   Result<FinalityProof> fetch_headers(Height first_height, std::optional<uint32_t> producer_index = {});
   Result<BlockHeader> fetch_header(Height height);
 
+  // Confirmed by a second producer, unless the call has a producer_index or get_producer_count() is 1.
+
+  /// Returns one page. For the next, set query.cursor to its next_cursor.
+  Result<StatementAnswer> fetch_statement(const StatementQuery& query, std::optional<uint32_t> producer_index = {});
+
   // Claims of one producer.
 
   Result<StatusAnswer> fetch_status(std::optional<uint32_t> producer_index = {});
@@ -89,8 +94,6 @@ class Client {
                                         std::optional<uint32_t> producer_index = {});
   /// The caller checks the data against the ordering id of a final header.
   Result<BlockData> fetch_block(Height height, std::optional<uint32_t> producer_index = {});
-  /// Returns one page. For the next, set query.cursor to its next_cursor.
-  Result<StatementAnswer> fetch_statement(const StatementQuery& query, std::optional<uint32_t> producer_index = {});
   /// Returns one page of the stream of final outcomes. For the next, set query.first_position to its next_position.
   Result<OutcomesAnswer> fetch_outcomes(const OutcomesQuery& query, std::optional<uint32_t> producer_index = {});
 
@@ -110,6 +113,8 @@ class Client {
   /// which it had verified. It then submits nothing further, and its queries read the new chain.
   Status check_chain();
 
+  /// Returns the number of configured producers, connected or not.
+  size_t get_producer_count();
   ClientStatistics get_statistics();
 
  private:

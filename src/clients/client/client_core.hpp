@@ -22,6 +22,7 @@ class ClientCore final : public TransportHandler {
   /// See QueryDispatcher::record_received_size().
   void record_received_size(uint64_t total_size) { queries_.record_received_size(total_size); }
   void start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer);
+  size_t get_producer_count() const { return pool_.get_indexes().size(); }
   std::vector<uint32_t> list_candidates() const { return pool_.list_candidates(); }
   /// See Client::choose_expiry_height(). Returns nothing until ready producers have reported their heights.
   std::optional<Height> choose_expiry_height(Duration validity) const;

@@ -7,9 +7,8 @@
 namespace proofledger {
 namespace {
 
-// Final transactions have these values, so a retry by a later version depends on them.
+// Final transactions have this value, so a retry by a later version depends on it.
 constexpr std::array<uint8_t, 6> generated_reference_prefix{0xFF, 0x70, 0x6C, 0x72, 0x65, 0x66};
-constexpr HashDomain key_reference_domain("proofledger idempotency key");
 
 }  // namespace
 
@@ -53,11 +52,8 @@ bool has_caller_reference(const Operation& operation) {
          !has_generated_reference(operation);
 }
 
-ClientReference derive_key_reference(std::string_view key) {
-  ClientReference reference;
-  const Hash hash = hash_bytes(key_reference_domain, as_byte_span(key));
-  std::copy_n(hash.bytes.begin(), reference.bytes.size(), reference.bytes.begin());
-  return reference;
+bool is_repeatable_kind(const Operation& operation) {
+  return find_reference(operation) || std::holds_alternative<OpenAccount>(operation);
 }
 
 }  // namespace proofledger

@@ -15,7 +15,7 @@ bool has_generated_reference(const Operation& operation);
 /// Returns true if `operation` has a reference that is neither zero nor from generate_reference().
 bool has_caller_reference(const Operation& operation);
 
-/// Returns the reference that the SDK signs for a payment which has `key` and no reference of its caller.
-ClientReference derive_key_reference(std::string_view key);
+/// Returns true if an earlier SDK sent this kind with a key, and its repetition would have an effect.
+bool is_repeatable_kind(const Operation& operation);
 
 }  // namespace proofledger

@@ -3,8 +3,9 @@
 #include <thread>
 
 #include "api/payment_status.hpp"
+#include "api/unmatched_payments.hpp"
+#include "client/operation_reference.hpp"
 #include "client/payment_lookup.hpp"
-#include "client/unmatched_payments.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
@@ -32,8 +33,23 @@ Status fetch_original(Client& client, const PaymentId& id, PaymentResult& result
   return {};
 }
 
-Error describe_equal_payment(const PaymentResult& earlier) {
+/// Returns the id of the unmatched payments that `payment` may repeat if its key had a caller's reference.
+std::optional<PaymentId> find_tagged_id(const KeyedPayment& payment) {
+  const KeyTag tag = derive_key_tag(payment.key);
+  if (is_repeatable_kind(payment.operation)) return derive_tagged_id(payment.operation, tag);
+  if (std::holds_alternative<CancelId>(payment.operation) || std::holds_alternative<AbortAttempt>(payment.operation))
+    return derive_tag_id(tag);
+  return std::nullopt;
+}
+
+Error describe_tagged_payment(const KeyedPayment& payment, const PaymentResult& earlier) {
   const Transaction& transaction = earlier.receipt.transaction;
+  if (!is_repeatable_kind(payment.operation)) {
+    return {"possible_duplicate",
+            fmt::format("an earlier version may have paid this key: the wallet's import found no key for nonce {}, "
+                        "which was applied and has the 16-bit tag of this key. This request had no effect",
+                        transaction.nonce)};
+  }
   return {
       "possible_duplicate",
       fmt::format("the wallet's import found no key for an equal operation with the 16-bit tag of this key, which "
@@ -255,13 +271,25 @@ Result<PaymentResult> Payer::look_up_payment(const PaymentId& id) const {
   return look_up_payments({&id, 1}).map([](auto results) { return std::move(results.front()); });
 }
 
-Result<PaymentResult> Payer::look_up_key(const KeyedPayment& payment) const {
-  const Result<std::map<size_t, PaymentResult>> unmatched = find_unmatched_payments({&payment, 1});
+Result<std::vector<PaymentResult>> Payer::look_up_keys(std::span<const KeyedPayment> payments) const {
+  Result<std::map<size_t, PaymentResult>> unmatched = find_unmatched_payments(payments);
   PROOFLEDGER_RETURN_IF_ERROR(unmatched);
-  if (unmatched->empty()) return look_up_payment(payment.id);
-  const PaymentResult& result = unmatched->begin()->second;
-  if (result.error) return tl::unexpected(*result.error);
-  return result;
+  std::vector<PaymentId> ids(payments.size());
+  std::ranges::transform(payments, ids.begin(), &KeyedPayment::id);
+  Result<std::vector<PaymentResult>> results = look_up_payments(ids);
+  PROOFLEDGER_RETURN_IF_ERROR(results);
+  for (auto& [index, result] : *unmatched) {
+    result.proof_height = (*results)[index].proof_height;
+    (*results)[index] = std::move(result);
+  }
+  return results;
+}
+
+Result<PaymentResult> Payer::look_up_key(const KeyedPayment& payment) const {
+  return look_up_keys({&payment, 1}).and_then([](std::vector<PaymentResult> results) -> Result<PaymentResult> {
+    if (results.front().error) return tl::unexpected(*results.front().error);
+    return std::move(results.front());
+  });
 }
 
 // The client accepts no proof below that of the account, so the look-ups include the whole import.
@@ -290,8 +318,7 @@ Result<std::map<size_t, PaymentResult>> Payer::find_unmatched_payments(std::span
   std::vector<PaymentId> ids;
   for (const KeyedPayment& payment : payments) {
     ids.insert(ids.end(), {payment.id, derive_reference_id(derive_key_reference(payment.key))});
-    if (is_repeatable_kind(payment.operation))
-      ids.push_back(derive_tagged_id(payment.operation, derive_key_tag(payment.key)));
+    if (const std::optional<PaymentId> id = find_tagged_id(payment)) ids.push_back(*id);
   }
   const Result<std::vector<PaymentResult>> states = look_up_payments(ids);
   PROOFLEDGER_RETURN_IF_ERROR(states);
@@ -299,12 +326,12 @@ Result<std::map<size_t, PaymentResult>> Payer::find_unmatched_payments(std::span
   for (size_t index = 0; index < payments.size(); ++index) {
     const PaymentResult& own = *next_state++;
     const PaymentResult& by_reference = *next_state++;
-    const PaymentResult* by_tag = is_repeatable_kind(payments[index].operation) ? &*next_state++ : nullptr;
+    const PaymentResult* by_tag = find_tagged_id(payments[index]) ? &*next_state++ : nullptr;
     if (own.status != PaymentState::unused) continue;
     if (by_reference.status != PaymentState::unused) {
       results[index] = by_reference;
     } else if (by_tag != nullptr && by_tag->status != PaymentState::unused) {
-      results[index].error = describe_equal_payment(*by_tag);
+      results[index].error = describe_tagged_payment(payments[index], *by_tag);
     }
   }
   return results;

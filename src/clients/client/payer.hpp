@@ -34,8 +34,11 @@ class Payer {
   /// Returns the proven state of each id, in order: `unused`, `applied`, `failed` or `cancelled`.
   Result<std::vector<PaymentResult>> look_up_payments(std::span<const PaymentId> ids) const;
   Result<PaymentResult> look_up_payment(const PaymentId& id) const;
-  /// Like look_up_payment(), but also finds a payment of the key that the wallet's import did not match. Fails with
-  /// "possible_duplicate" if such a payment only has the operation and the 16-bit tag of the key.
+  /// Like look_up_payments(), but also finds a payment of the key that the wallet's import did not match. A result has
+  /// the error "possible_duplicate" if such a payment only has the operation and the 16-bit tag of the key. For a
+  /// CancelId or AbortAttempt, the tag suffices.
+  Result<std::vector<PaymentResult>> look_up_keys(std::span<const KeyedPayment> payments) const;
+  /// Fails with the error of the result.
   Result<PaymentResult> look_up_key(const KeyedPayment& payment) const;
 
  private:

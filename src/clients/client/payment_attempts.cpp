@@ -1,4 +1,5 @@
 #include "client/payment_attempts.hpp"
+#include "api/unmatched_payments.hpp"
 
 #include "ledger/attempt.hpp"
 

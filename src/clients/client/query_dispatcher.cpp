@@ -82,6 +82,16 @@ bool is_negative(const Answer& answer) {
   return accounts != nullptr && std::ranges::any_of(accounts->accounts, [](const auto& account) { return !account; });
 }
 
+const StatementAnswer* find_statement(const Result<Answer>& answer) {
+  return answer ? std::get_if<StatementAnswer>(&*answer) : nullptr;
+}
+
+/// Omits is_closed, which depends on the producer's final height.
+Bytes encode_page_content(StatementAnswer page) {
+  page.is_closed = false;
+  return encode(page);
+}
+
 /// Returns 0 for an answer without an id proof.
 Height get_id_proof_height(const Result<Answer>& answer) {
   const auto* payments = answer ? std::get_if<PaymentsAnswer>(&*answer) : nullptr;
@@ -201,7 +211,7 @@ std::vector<uint32_t> QueryDispatcher::list_targets(const PendingQuery& pending)
   const auto remove_unsuitable = [&](std::vector<uint32_t> indexes) {
     std::erase_if(indexes, [&](uint32_t index) {
       return pending.asked_producers.contains(index) || pending.pinned_producer.value_or(index) != index ||
-             pending.negative_answers.contains(index);
+             pending.unconfirmed_answers.contains(index);
     });
     return indexes;
   };
@@ -256,6 +266,8 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
              height && *height < pending.height_min) {
     pending.last_error = {"not_ready", fmt::format("producer-{} answered for height {}, but height {} is final",
                                                    producer_index, *height, pending.height_min)};
+  } else if (auto* page = std::get_if<StatementAnswer>(&response.answer)) {
+    handle_statement(entry, producer_index, std::move(*page));
   } else if (is_negative(response.answer)) {
     handle_negative_answer(entry, producer_index, std::move(response.answer));
   } else {
@@ -267,14 +279,52 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
 
 void QueryDispatcher::handle_negative_answer(QueryMap::iterator entry, uint32_t producer_index, Result<Answer> answer) {
   PendingQuery& pending = entry->second;
-  const bool is_confirmed = std::ranges::any_of(pending.negative_answers, [&](const auto& earlier) {
+  const bool is_confirmed = std::ranges::any_of(pending.unconfirmed_answers, [&](const auto& earlier) {
     return earlier.second ? answer.has_value() : !answer && answer.error().code == earlier.second.error().code;
   });
+  accept_if_confirmed(entry, producer_index, std::move(answer), is_confirmed);
+}
+
+void QueryDispatcher::handle_statement(QueryMap::iterator entry, uint32_t producer_index, StatementAnswer page) {
+  PendingQuery& pending = entry->second;
+  bool is_confirmed = false;
+  for (const auto& [index, answer] : pending.unconfirmed_answers) {
+    const StatementAnswer* other = find_statement(answer);
+    if (other == nullptr) continue;
+    if (encode_page_content(*other) == encode_page_content(page)) {
+      page.is_closed &= other->is_closed;
+      is_confirmed = true;
+      break;
+    }
+    const auto& [shorter, longer] = other->last_height < page.last_height ? std::tie(*other, std::as_const(page))
+                                                                          : std::tie(std::as_const(page), *other);
+    if (shorter.last_height < longer.last_height && !shorter.is_closed && shorter.last_height >= pending.height_min &&
+        !std::get<StatementQuery>(pending.query).cursor) {
+      return restart_statement(entry, shorter.last_height);
+    }
+  }
+  accept_if_confirmed(entry, producer_index, std::move(page), is_confirmed);
+}
+
+void QueryDispatcher::restart_statement(QueryMap::iterator entry, Height last_height) {
+  auto query = std::get<StatementQuery>(entry->second.query);
+  query.to = RangeBound{RangeBound::Unit::height, last_height};
+  AnswerHandler on_answer = [on_page = std::move(entry->second.on_answer)](Result<Answer> answer) {
+    if (answer) std::get<StatementAnswer>(*answer).is_closed = false;
+    on_page(std::move(answer));
+  };
+  queries_.erase(entry);
+  start_query(query, std::nullopt, std::move(on_answer));
+}
+
+void QueryDispatcher::accept_if_confirmed(QueryMap::iterator entry, uint32_t producer_index, Result<Answer> answer,
+                                          bool is_confirmed) {
+  PendingQuery& pending = entry->second;
   if (is_confirmed || pending.pinned_producer || pool_.get_indexes().size() == 1) {
     finish_query(entry, std::move(answer));
     return;
   }
-  pending.negative_answers.emplace(producer_index, std::move(answer));
+  pending.unconfirmed_answers.emplace(producer_index, std::move(answer));
   send_attempt(entry->first, pending);
 }
 
@@ -330,18 +380,23 @@ void QueryDispatcher::handle_tick() {
 }
 
 std::optional<Error> QueryDispatcher::PendingQuery::find_refusal() const {
-  for (const auto& [producer_index, answer] : negative_answers) {
+  for (const auto& [producer_index, answer] : unconfirmed_answers) {
     if (!denies_existence(answer)) return answer.error();
   }
   return std::nullopt;
 }
 
 Result<Answer> QueryDispatcher::make_timeout_result(PendingQuery& pending) const {
+  for (const auto& [producer_index, answer] : pending.unconfirmed_answers) {
+    if (find_statement(answer) == nullptr) continue;
+    return make_error("answer_unconfirmed", "no second producer confirmed the statement of producer-{}; retry later",
+                      producer_index);
+  }
   if (const std::optional<Error> refusal = pending.find_refusal()) return tl::unexpected(*refusal);
-  if (!pending.negative_answers.empty()) {
+  if (!pending.unconfirmed_answers.empty()) {
     return make_error("answer_unconfirmed",
                       "producer-{} has no such receipt or account, but no second producer confirmed that; retry later",
-                      pending.negative_answers.begin()->first);
+                      pending.unconfirmed_answers.begin()->first);
   }
   if (pending.last_error) return tl::unexpected(*pending.last_error);
   const auto timeout_ms = settings_.query_timeout / 1ms;
@@ -354,7 +409,7 @@ Result<Answer> QueryDispatcher::make_timeout_result(PendingQuery& pending) const
 }
 
 void QueryDispatcher::finish_query(QueryMap::iterator entry, Result<Answer> result) {
-  for (auto& [producer_index, earlier] : entry->second.negative_answers) {
+  for (auto& [producer_index, earlier] : entry->second.unconfirmed_answers) {
     if (result && get_id_proof_height(earlier) > get_id_proof_height(result)) std::swap(result, earlier);
   }
   const AnswerHandler on_answer = std::move(entry->second.on_answer);

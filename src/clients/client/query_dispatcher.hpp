@@ -20,6 +20,7 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
 /// Sends queries, with failover. A negative answer (a permanent error, a missing receipt or a missing account) cannot
 /// be verified, so it is returned once a second producer gives the same one. Without that, a missing receipt or account
 /// is the error "answer_unconfirmed". So is an id proof of a failed attempt, and of two such proofs the newer counts.
+/// Nor does a page of a statement prove that it omits nothing, so it needs an equal page of a second producer.
 class QueryDispatcher {
  public:
   QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, FinalityVerifier& verifier);
@@ -53,8 +54,8 @@ class QueryDispatcher {
     size_t attempt_count = 0;
     /// The producers that were asked and have not answered. A late answer is still accepted.
     std::set<uint32_t> asked_producers;
-    /// By producer index. No two are of the same kind.
-    std::map<uint32_t, Result<Answer>> negative_answers;
+    /// By producer index. No two confirm each other.
+    std::map<uint32_t, Result<Answer>> unconfirmed_answers;
     /// The last answer was "pruned". It directs only one attempt, because it may be a lie.
     bool prefers_archive = false;
     std::optional<Error> last_error;
@@ -67,6 +68,11 @@ class QueryDispatcher {
   std::vector<uint32_t> list_targets(const PendingQuery& pending) const;
   void send_attempt(uint64_t request_id, PendingQuery& pending);
   void handle_negative_answer(QueryMap::iterator entry, uint32_t producer_index, Result<Answer> answer);
+  void handle_statement(QueryMap::iterator entry, uint32_t producer_index, StatementAnswer page);
+  /// An open range ends at each producer's final height. This repeats its query with a `last_height` that two have.
+  void restart_statement(QueryMap::iterator entry, Height last_height);
+  /// Asks another producer unless `is_confirmed`, or the query can go to no other.
+  void accept_if_confirmed(QueryMap::iterator entry, uint32_t producer_index, Result<Answer> answer, bool is_confirmed);
   Result<Answer> make_timeout_result(PendingQuery& pending) const;
   void finish_query(QueryMap::iterator entry, Result<Answer> result);
 

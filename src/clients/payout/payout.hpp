@@ -27,8 +27,8 @@ struct PayoutPlan {
   std::vector<std::pair<PaymentId, std::string>> removed_keys;
 };
 
-/// Payer::look_up_payments().
-using PaymentLookup = std::function<Result<std::vector<PaymentResult>>(std::span<const PaymentId>)>;
+/// Payer::look_up_keys().
+using PaymentLookup = std::function<Result<std::vector<PaymentResult>>(std::span<const KeyedPayment>)>;
 
 /// Repeats a look-up until its proofs are at or above `height`, since an older one shows a paid id as unused.
 PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration timeout);

@@ -24,6 +24,7 @@ struct CheckedChunk {
   RowChunk rows;
   /// By line number.
   std::map<uint64_t, ChangedRow> changed_rows;
+  std::map<uint64_t, Error> row_errors;
 };
 
 std::string describe_operation(const PaymentResult& result, const Currency& currency) {
@@ -69,6 +70,7 @@ class PayoutPlanner {
       } else if (!chunk->rows.empty()) {
         file_.rows.write_chunk(chunk->index, chunk->rows);
         changed_rows_.merge(chunk->changed_rows);
+        for (const auto& [line_number, error] : chunk->row_errors) errors_.add_error(line_number, error);
       }
     };
     OrderedPipeline<Result<CheckedChunk>> pipeline(store_chunk, network_task_window);
@@ -81,18 +83,22 @@ class PayoutPlanner {
   /// Runs on any thread. Returns no rows if all ids are unused.
   Result<CheckedChunk> look_up_chunk(size_t chunk_index) const {
     CheckedChunk chunk{chunk_index, file_.rows.read_chunk(chunk_index)};
-    std::vector<PaymentId> ids(chunk.rows.size());
-    std::ranges::transform(chunk.rows, ids.begin(), &PayoutRow::id);
-    Result<std::vector<PaymentResult>> results = look_up_(ids);
+    std::vector<KeyedPayment> payments;
+    payments.reserve(chunk.rows.size());
+    for (const PayoutRow& row : chunk.rows) payments.push_back(make_row_payment(row, file_.options.currency.code));
+    Result<std::vector<PaymentResult>> results = look_up_(payments);
     PROOFLEDGER_RETURN_IF_ERROR(results);
     bool has_used_id = false;
-    for (size_t index = 0; index < ids.size(); ++index) {
+    for (size_t index = 0; index < payments.size(); ++index) {
       if ((*results)[index].status == PaymentState::unused) continue;
       has_used_id = true;
       PayoutRow& row = chunk.rows[index];
+      if (const std::optional<Error>& error = (*results)[index].error) {
+        chunk.row_errors[row.line_number] = {error->code, fmt::format("id {:?}: {}", row.key, error->message)};
+        continue;
+      }
       const bool has_failed = (*results)[index].status == PaymentState::failed;
-      const PaymentResult result =
-          compare_operations(make_row_payment(row, file_.options.currency.code), std::move((*results)[index]));
+      const PaymentResult result = compare_operations(payments[index], std::move((*results)[index]));
       row.result = make_row_result(result);
       if (row.result.status == RowStatus::conflict || row.result.outcome == Outcome::aborted)
         chunk.changed_rows[row.line_number] = {has_failed, describe_operation(result, file_.options.currency)};
@@ -144,19 +150,20 @@ class PayoutPlanner {
     RowErrors errors(options_.results_file, RowErrors::listed_count_max);
     for (size_t offset = 0; offset < rows.size(); offset += RowStore::chunk_row_count) {
       const auto chunk = rows.subspan(offset, std::min(RowStore::chunk_row_count, rows.size() - offset));
-      std::vector<PaymentId> ids(chunk.size());
-      std::ranges::transform(chunk, ids.begin(), &RemovedRow::id);
-      const Result<std::vector<PaymentResult>> results = look_up_(ids);
+      std::vector<KeyedPayment> cancellations;
+      for (const RemovedRow& row : chunk)
+        cancellations.push_back({.id = row.id, .operation = CancelId{}, .key = row.key});
+      const Result<std::vector<PaymentResult>> results = look_up_(cancellations);
       PROOFLEDGER_RETURN_IF_ERROR(results);
-      for (size_t index = 0; index < chunk.size(); ++index)
-        check_removed_row(chunk[index], (*results)[index].status, errors);
+      for (size_t index = 0; index < chunk.size(); ++index) check_removed_row(chunk[index], (*results)[index], errors);
     }
     return errors.get_status();
   }
 
-  void check_removed_row(const RemovedRow& row, PaymentState state, RowErrors& errors) {
-    if (state == PaymentState::cancelled) return;
-    const bool is_paid = state == PaymentState::applied;
+  void check_removed_row(const RemovedRow& row, const PaymentResult& result, RowErrors& errors) {
+    if (result.error) return errors.add_error(row.line_number, *result.error);
+    if (result.status == PaymentState::cancelled) return;
+    const bool is_paid = result.status == PaymentState::applied;
     if (!is_paid && options_.cancels_removed_rows) {
       plan_.removed_keys.emplace_back(row.id, row.key);
       return;
@@ -183,10 +190,10 @@ class PayoutPlanner {
 }  // namespace
 
 PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration timeout) {
-  return [&payer, height, timeout](std::span<const PaymentId> ids) -> Result<std::vector<PaymentResult>> {
+  return [&payer, height, timeout](std::span<const KeyedPayment> payments) -> Result<std::vector<PaymentResult>> {
     const auto is_current = [&](const PaymentResult& result) { return result.proof_height >= height; };
     for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
-      Result<std::vector<PaymentResult>> results = payer.look_up_payments(ids);
+      Result<std::vector<PaymentResult>> results = payer.look_up_keys(payments);
       if (!results || std::ranges::all_of(*results, is_current)) return results;
       if (std::chrono::steady_clock::now() >= deadline)
         return make_error("timeout", "no producer proved the ids at height {} or above", height);

@@ -2,6 +2,7 @@
 
 // Converts between the rows of a payout and the client library's payments.
 
+#include "api/unmatched_payments.hpp"
 #include "client/operation_reference.hpp"
 #include "client/payment_attempts.hpp"
 #include "payout/row_store.hpp"

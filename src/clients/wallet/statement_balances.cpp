@@ -8,8 +8,6 @@ namespace proofledger {
 namespace {
 
 constexpr uint32_t format_version = 1;
-/// Each round asks other producers, of which some may lag or have pruned the range.
-constexpr int round_count_max = 3;
 
 Status compare_balance(std::string_view name, Amount balance, std::optional<Amount> proven_balance) {
   if (proven_balance.value_or(balance) == balance) return {};
@@ -19,29 +17,9 @@ Status compare_balance(std::string_view name, Amount balance, std::optional<Amou
 
 }  // namespace
 
-Result<bool> confirm_statement_balances(Client& client, StatementQuery query, const StatementAnswer& page,
-                                        const ProvenBalances& proven) {
+Status check_statement_balances(const StatementAnswer& page, const ProvenBalances& proven) {
   PROOFLEDGER_RETURN_IF_ERROR(compare_balance("opening", page.opening_balance, proven.opening_balance));
-  PROOFLEDGER_RETURN_IF_ERROR(compare_balance("closing", page.closing_balance, proven.closing_balance));
-  if (proven.opening_balance && proven.closing_balance) return true;
-  query.entry_count_max = 1;
-  if (!page.is_closed) query.to = RangeBound{RangeBound::Unit::height, page.last_height};
-  const auto is_equal = [&](const Answer& answer) {
-    const auto& other = std::get<StatementAnswer>(answer);
-    return other.opening_balance == page.opening_balance && other.closing_balance == page.closing_balance;
-  };
-  const auto is_confirmed = [&](std::span<const Answer> answers) {
-    return std::ranges::count_if(answers, is_equal) >= 2;
-  };
-  bool is_contradicted = false;
-  for (int round = 0; round < round_count_max; ++round) {
-    const std::vector<Answer> answers = client.collect_answers(query, is_confirmed);
-    if (is_confirmed(answers)) return true;
-    is_contradicted |= !std::ranges::all_of(answers, is_equal);
-  }
-  if (!is_contradicted) return false;
-  return make_error("statement_inconsistent", "the producers differ in the opening or closing balance of wallet {}",
-                    query.account_id);
+  return compare_balance("closing", page.closing_balance, proven.closing_balance);
 }
 
 std::string format_balance_proof(const AccountProofAnswer& answer, uint64_t generation) {

@@ -15,6 +15,8 @@ struct PaymentDetails {
   std::optional<std::pair<ReceiptIndex, Transaction>> original;
   /// In BatchResult::id_proofs.
   std::optional<uint32_t> id_proof_index;
+  /// The id is unused, but an unmatched payment of the wallet's import has the tag of its key.
+  bool is_ambiguous = false;
 };
 
 /// What is known about one submitted transaction, nonce or id.

@@ -3,7 +3,7 @@
 #include "api/batch_json.hpp"
 #include "api/bulk_lookup.hpp"
 #include "http_api/http_responses.hpp"
-#include "http_api/payment_lookup.hpp"
+#include "http_api/key_lookup.hpp"
 #include "sessions/responses.hpp"
 
 namespace proofledger {
@@ -67,15 +67,12 @@ ProofScope take_proof_scope(HttpParameters& parameters) {
 }
 
 /// Responds with what `format_result` makes of the rows, or with the error of any query.
-void respond_to_lookup(HttpExchange& exchange, const std::shared_ptr<PaymentLookup>& lookup,
+void respond_to_lookup(HttpExchange& exchange, const std::shared_ptr<KeyLookup>& lookup,
                        const std::function<HttpResponse(const BatchResult&)>& format_result) {
   lookup->send_queries(exchange, [&exchange, lookup, format_result] {
     if (const auto& error = lookup->get_error()) return exchange.finish_with_error(*error);
     exchange.finish([lookup, format_result, height = exchange.get_service().get_heights().finalized_height] {
-      BatchResult result{.finalized_height = height};
-      for (std::optional<RowResult>& row : lookup->take_rows(result)) result.rows.push_back(std::move(row).value());
-      remove_unused_proofs(result);
-      return format_result(result);
+      return format_result(lookup->make_result(height));
     });
   });
 }
@@ -234,10 +231,10 @@ Status get_payment(const HttpExchangePtr& exchange, HttpParameters& parameters, 
   const std::optional<std::string> key = parameters.take_text("key");
   const PaymentRequest request{account_id,
                                parameters.take_payment_id(exchange->get_service().get_chain_id(), account_id, key),
-                               parameters.take_transfer()};
+                               parameters.take_transfer(), key};
   const ProofScope proof_scope = take_proof_scope(parameters);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  respond_to_lookup(*exchange, std::make_shared<PaymentLookup>(std::vector{request}, proof_scope),
+  respond_to_lookup(*exchange, std::make_shared<KeyLookup>(std::vector{request}, proof_scope),
                     std::bind_front(make_payment_response, key));
   return {};
 }
@@ -246,16 +243,16 @@ Status get_payment_statuses(const HttpExchangePtr& exchange, HttpParameters& par
   const ProofScope proof_scope = take_proof_scope(parameters);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
   const auto parse = [chain_id = exchange->get_service().get_chain_id(),
-                      proof_scope](std::string_view text) -> Result<std::shared_ptr<PaymentLookup>> {
+                      proof_scope](std::string_view text) -> Result<std::shared_ptr<KeyLookup>> {
     auto requests = parse_payment_requests_json(chain_id, text);
     PROOFLEDGER_RETURN_IF_ERROR(requests);
-    auto lookup = std::make_shared<PaymentLookup>(std::move(*requests), proof_scope);
-    if (lookup->count_accounts() <= lookup_account_count_max) return lookup;
-    return make_error("batch_too_large", "payments names {} accounts, expected at most {}", lookup->count_accounts(),
-                      lookup_account_count_max);
+    auto lookup = std::make_shared<KeyLookup>(std::move(*requests), proof_scope);
+    if (lookup->get_id_lookup().count_accounts() <= lookup_account_count_max) return lookup;
+    return make_error("batch_too_large", "payments names {} accounts, expected at most {}",
+                      lookup->get_id_lookup().count_accounts(), lookup_account_count_max);
   };
-  exchange->parse_body(body, parse, [&exchange = *exchange](const std::shared_ptr<PaymentLookup>& lookup) {
-    const Status status = check_row_count(exchange, "payments", lookup->get_request_count());
+  exchange->parse_body(body, parse, [&exchange = *exchange](const std::shared_ptr<KeyLookup>& lookup) {
+    const Status status = check_row_count(exchange, "payments", lookup->get_id_lookup().get_request_count());
     status ? respond_to_lookup(exchange, lookup, make_lookup_response) : exchange.reject_request(status.error());
   });
   return {};

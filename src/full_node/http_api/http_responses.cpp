@@ -71,6 +71,9 @@ void add_payment_members(const TransactionStatus& status, const PaymentDetails& 
   if (payment.attempt) object["attempt"] = *payment.attempt;
   if (payment.state != AttemptState::unused) object["state"] = get_attempt_state_name(payment.state);
   if (status.state == TransactionState::conflict) object["code"] = "idempotency_conflict";
+  if (!payment.is_ambiguous) return;
+  object["status"] = "ambiguous";
+  object["resubmit"] = false;
 }
 
 json::object make_id_proof_object(const IdProofAnswer& answer) {

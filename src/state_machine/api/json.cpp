@@ -443,7 +443,7 @@ Result<std::vector<PaymentRequest>> parse_payment_requests_json(const Hash& chai
     }
     const Result<PaymentId> id = row.key ? derive_payment_id(chain_id, row.account_id.id, *row.key) : row.id.value();
     if (!id) return make_error("json_invalid", "payments[{}].key: {}", requests.size(), id.error().message);
-    requests.push_back({row.account_id.id, *id, std::move(row.operation)});
+    requests.push_back({row.account_id.id, *id, std::move(row.operation), std::move(row.key)});
   }
   return requests;
 }

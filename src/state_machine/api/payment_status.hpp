@@ -10,6 +10,8 @@ struct PaymentRequest {
   PaymentId id;
   /// Without it, the payment is never a conflict.
   std::optional<Operation> operation;
+  /// Set if the caller named the id by its idempotency key.
+  std::optional<std::string> key;
 };
 
 /// What a PaymentsAnswer has for one id.

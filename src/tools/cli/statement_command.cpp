@@ -18,7 +18,7 @@ namespace {
 /// Standard output gets a statement only after all of it is checked, so it is held in memory.
 constexpr uint64_t printed_entry_count_max = 100'000;
 constexpr uint32_t first_page_entry_count = 500;
-/// Below ClientSettings::attempt_timeout, after which a second copy of the page would share the link.
+/// For both copies of a page. Below ClientSettings::attempt_timeout, after which a third would share the link.
 constexpr std::chrono::nanoseconds page_duration_target = 1s;
 constexpr uint64_t day_ms = 86'400'000;
 
@@ -118,8 +118,8 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
   const bool ends_at_proof = page->last_height == session.state.height;
   ProvenBalances proven{source.proven_opening_balance};
   if (ends_at_proof) proven.closing_balance = session.state.account.balance;
-  const Result<bool> is_confirmed = confirm_statement_balances(*session.client, source.query, *page, proven);
-  PROOFLEDGER_RETURN_IF_ERROR(is_confirmed);
+  PROOFLEDGER_RETURN_IF_ERROR(check_statement_balances(*page, proven));
+  const bool is_confirmed = session.client->get_producer_count() > 1;
   // Without an end, the range ends at the proof, which may precede --from.
   const bool begins_later = ends_at_proof && page->first_height > page->last_height;
   boost::json::object summary{{"wallet", query.account_id},
@@ -132,11 +132,11 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
                               {"is_opening_balance_proven", proven.opening_balance.has_value()},
                               {"is_closing_balance_proven", ends_at_proof},
                               {"is_completeness_proven", completeness.has_value()},
+                              {"is_confirmed_by_second_producer", is_confirmed && !source.opens_at_latest_proof},
                               {"entry_count", check.get_entry_count()}};
-  if (!*is_confirmed) {
-    summary["has_unconfirmed_balance"] = true;
-    print_progress("no proof and no second producer confirms a balance of this statement, so entries may be missing");
-  }
+  if (!is_confirmed && !(proven.opening_balance && ends_at_proof)) summary["has_unconfirmed_balance"] = true;
+  if (!is_confirmed && !completeness && !source.opens_at_latest_proof)
+    print_progress("with one endpoint and no entry count, nothing shows that this statement omits no entry");
   if (estimated_time_count != 0) summary["estimated_time_count"] = estimated_time_count;
   if (covering_range) {
     summary["covering_first_height"] = covering_range->first_height;

@@ -30,7 +30,9 @@ ImportLedger::ImportLedger(Wallet& wallet, const std::optional<KeySeed>& key_see
 Result<std::vector<PaymentResult>> ImportLedger::look_up_ids(std::span<const PaymentId> ids,
                                                              Height proof_height) const {
   const Payer payer(wallet_.get_client(), wallet_.get_id());
-  return make_current_lookup(payer, proof_height, wallet_.get_timeout())(ids);
+  std::vector<KeyedPayment> payments;
+  for (const PaymentId& id : ids) payments.push_back({.id = id});
+  return make_current_lookup(payer, proof_height, wallet_.get_timeout())(payments);
 }
 
 Result<std::optional<Height>> ImportLedger::find_begin_height(Height proof_height) const {

@@ -12,7 +12,7 @@ class ImportLedger {
   /// `context` must be proven before the history is read. Without `key_seed`, the object only reads.
   ImportLedger(Wallet& wallet, const std::optional<KeySeed>& key_seed, const SigningContext& context);
 
-  /// Of client/unmatched_payments.hpp, as of the last call of read_imported_ids(), whose result omits them.
+  /// Of api/unmatched_payments.hpp, as of the last call of read_imported_ids(), whose result omits them.
   const std::set<PaymentId>& get_unmatched_ids() const { return unmatched_ids_; }
   /// Returns the height of the wallet's begin_import, or nothing. `proof_height` is the lowest acceptable final height.
   Result<std::optional<Height>> find_begin_height(Height proof_height) const;

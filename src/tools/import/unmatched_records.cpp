@@ -24,6 +24,7 @@ std::vector<ImportedId> list_unmatched_records(const WalletHistory& history, con
       if (!original && entry.is_applied()) original = entry.name;
     };
     add_id(derive_tagged_id(entry.operation, entry.get_key_tag()));
+    if (entry.is_applied()) add_id(derive_tag_id(entry.get_key_tag()));
     if (const auto reference = find_reference(entry.operation)) add_id(derive_reference_id(*reference));
   }
   if (!originals.empty()) originals.try_emplace(get_unmatched_marker_id());

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "client/unmatched_payments.hpp"
+#include "api/unmatched_payments.hpp"
 #include "wallet/wallet.hpp"
 
 namespace proofledger {

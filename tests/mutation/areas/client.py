@@ -41,6 +41,7 @@ MUTATIONS = [
     disable_check("statement-ignores-opening-proof", "src/clients/wallet/statement_balances.cpp",
                   'compare_balance("opening", page.opening_balance, proven.opening_balance)',
                   [Test("wallet_tests", "StatementBalancesTest.ProofsOutweighAllProducers")]),
-    Mutation("one-producer-confirms-a-statement", "src/clients/wallet/statement_balances.cpp", "is_equal) >= 2",
-             "is_equal) >= 1", [Test("wallet_tests", "StatementBalancesTest.OneProducerAloneConfirmsNothing")]),
+    Mutation("one-producer-confirms-a-statement", "src/clients/client/query_dispatcher.cpp",
+             "encode_page_content(*other) == encode_page_content(page)", "!encode_page_content(*other).empty()",
+             [Test("wallet_tests", "StatementBalancesTest.OneProducerCannotOmitAFailureOrEntriesThatCancelOut")]),
 ]

@@ -1,18 +1,18 @@
-#include "client/unmatched_payments.hpp"
+#include "api/unmatched_payments.hpp"
 
-#include "client/operation_reference.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
 namespace {
 
+constexpr HashDomain key_reference_domain("proofledger idempotency key");
 constexpr HashDomain tag_domain("proofledger idempotency tag");
 constexpr HashDomain unmatched_id_domain("proofledger unmatched id");
 constexpr size_t time_prefix_size = 4;
 /// Above the six digits of a key's number.
 constexpr uint32_t unmatched_id_number = UINT32_MAX;
 
-/// The inputs of the three kinds of ids differ in size.
+/// The inputs of the four kinds of ids differ in size.
 PaymentId derive_unmatched_id(ByteSpan input) {
   const Hash hash = hash_bytes(unmatched_id_domain, input);
   PaymentId id;
@@ -21,6 +21,13 @@ PaymentId derive_unmatched_id(ByteSpan input) {
 }
 
 }  // namespace
+
+ClientReference derive_key_reference(std::string_view key) {
+  ClientReference reference;
+  const Hash hash = hash_bytes(key_reference_domain, as_byte_span(key));
+  std::copy_n(hash.bytes.begin(), reference.bytes.size(), reference.bytes.begin());
+  return reference;
+}
 
 KeyTag derive_key_tag(std::string_view key) {
   const Hash hash = hash_bytes(tag_domain, as_byte_span(key));
@@ -49,12 +56,12 @@ PaymentId derive_tagged_id(const Operation& operation, KeyTag tag) {
   return derive_unmatched_id(writer.get_bytes());
 }
 
-bool is_unmatched_id(const PaymentId& id) {
-  return get_payment_number(id) == unmatched_id_number;
+PaymentId derive_tag_id(KeyTag tag) {
+  return derive_unmatched_id(encode(tag));
 }
 
-bool is_repeatable_kind(const Operation& operation) {
-  return find_reference(operation) || std::holds_alternative<OpenAccount>(operation);
+bool is_unmatched_id(const PaymentId& id) {
+  return get_payment_number(id) == unmatched_id_number;
 }
 
 }  // namespace proofledger
