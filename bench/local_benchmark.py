@@ -16,14 +16,14 @@ from sample_host import JsonObject, sample_host
 PREPARATION_SECONDS = 10
 
 
-def measure_load(cluster: Path, rate: int, seconds: int) -> JsonObject:
+def measure_load(cluster: Path, rate: int, seconds: int, *bench_arguments: str) -> JsonObject:
     start_at_ms = round(1000 * (time.time() + PREPARATION_SECONDS))
     report_file = cluster.parent / "load.json"
     schedule = ["--rate", rate, "--seconds", seconds, "--start-at", start_at_ms]
     initial_cpu_seconds = sum(os.times()[2:4])
     with ThreadPoolExecutor() as pool:
         sample = pool.submit(sample_host, cluster, start_at_ms, seconds)
-        run_command("bench", "--cluster", cluster, *schedule, "--report", report_file)
+        run_command("bench", "--cluster", cluster, *schedule, *bench_arguments, "--report", report_file)
     load_cpu_seconds = sum(os.times()[2:4]) - initial_cpu_seconds
     report = merge_load_reports([report_file]) | combine_samples([sample.result()])
     report["cpu_us_per_transfer"]["load"] = round(1e6 * load_cpu_seconds / report["submitted"], 1)
