@@ -66,6 +66,38 @@ class ReplayTest : public testing::Test {
     return Replay::create(chain, get_native_file_system(), path, get_scratch_directory());
   }
 
+  Result<Replay> resume_replay(Shard shard = {}) {
+    create_replay(get_chain()).value();
+    FileSystem& file_system = get_native_file_system();
+    return AuditState::open(file_system, get_state_directory(), get_chain(), shard).and_then([&](AuditState state) {
+      return Replay::resume(get_chain(), file_system, directory_.get_path() / "accounts", std::move(state));
+    });
+  }
+
+  void save_all_blocks(Shard shard = {}) {
+    Replay replay = resume_replay(shard).value();
+    ASSERT_EQ(get_error_code(replay.run(source_, {.last_height = source_.headers.size()})), "ok");
+    replay.save_state();
+  }
+
+  /// Each block repeats the keys of the previous one.
+  void append_keyed_block() {
+    const Hash& chain_id = get_chain().chain_id;
+    std::vector<Transaction> transactions;
+    for (size_t index = 0; index < 50 * (source_.headers.size() + 1); ++index) {
+      const PaymentAttempt payment = make_test_payment(chain_id, keyed_account_id, fmt::format("{}-key", index));
+      transactions.push_back(sign_test_format_2(chain_id, {.sender = keyed_account_id,
+                                                           .nonce = no_nonce,
+                                                           .expiry_height = UINT64_MAX,
+                                                           .operation = Transfer{1, 1},
+                                                           .payment = payment}));
+    }
+    append_block(std::move(transactions));
+    ASSERT_EQ(source_.headers.back().outcome_count, 50);
+  }
+
+  std::filesystem::path get_state_directory() const { return directory_.get_path() / "state"; }
+
   std::string run_replay(ReplayOptions options = {}) {
     if (options.last_height == 0) options.last_height = source_.headers.size();
     return get_error_code(create_replay(get_chain()).value().run(source_, options));
@@ -98,23 +130,53 @@ TEST_F(ReplayTest, ReproducesTheStateAtTheRequestedHeight) {
 }
 
 TEST_F(ReplayTest, FindsUsedIdsInItsScratchFiles) {
-  const Hash& chain_id = get_chain().chain_id;
-  // Each block repeats the keys of the previous one.
-  for (int key_count = 50; key_count <= 200; key_count += 50) {
-    std::vector<Transaction> transactions;
-    for (int index = 0; index < key_count; ++index) {
-      const PaymentAttempt payment = make_test_payment(chain_id, keyed_account_id, fmt::format("{}-key", index));
-      transactions.push_back(sign_test_format_2(chain_id, {.sender = keyed_account_id,
-                                                           .nonce = no_nonce,
-                                                           .expiry_height = UINT64_MAX,
-                                                           .operation = Transfer{1, 1},
-                                                           .payment = payment}));
-    }
-    append_block(std::move(transactions));
-    ASSERT_EQ(source_.headers.back().outcome_count, 50);
-  }
+  for (int count = 0; count < 4; ++count) append_keyed_block();
   EXPECT_EQ(run_replay({.id_flush_transaction_count = 1}), "ok");
   EXPECT_TRUE(std::filesystem::is_empty(get_scratch_directory()));
+}
+
+TEST_F(ReplayTest, ResumesWithoutTheEarlierBlocks) {
+  for (int count = 0; count < 3; ++count) {
+    append_keyed_block();
+    save_all_blocks();
+    source_.blocks.back() = {};
+  }
+  append_keyed_block();
+  Replay replay = resume_replay().value();
+  EXPECT_EQ(replay.get_header(), source_.headers[2]);
+  ASSERT_EQ(get_error_code(replay.run(source_, {.last_height = 4, .id_flush_transaction_count = 1})), "ok");
+  EXPECT_EQ(resume_replay().value().get_transaction_count(), 500);
+  EXPECT_THAT(list_snapshots(get_native_file_system(), get_state_directory()), testing::ElementsAre(4));
+}
+
+TEST_F(ReplayTest, ResumedReplayFailsIfItsBlockIsNoLongerFinal) {
+  append_block({make_transfer()});
+  save_all_blocks();
+  const Replay replay = resume_replay().value();
+  EXPECT_EQ(get_error_code(replay.verify_header_is_final(source_, 1)), "ok");
+  EXPECT_EQ(get_error_code(replay.verify_header_is_final(source_, 0)), "audited_block_reverted");
+  ++source_.headers.back().timestamp_ms;
+  EXPECT_EQ(get_error_code(replay.verify_header_is_final(source_, 1)), "audited_block_reverted");
+}
+
+TEST_F(ReplayTest, SavedStateCoversOnlyItsSignatureShard) {
+  append_block({make_transfer()});
+  save_all_blocks({1, 2});
+  EXPECT_EQ(get_error_code(resume_replay({3, 4})), "ok");
+  for (const Shard shard : {Shard{0, 1}, Shard{0, 2}, Shard{1, 3}}) {
+    EXPECT_EQ(get_error_code(resume_replay(shard)), "audit_state_invalid");
+  }
+}
+
+TEST_F(ReplayTest, StateDirectoryWithForeignSnapshotsIsRefusedAndKept) {
+  append_block({make_transfer()});
+  save_all_blocks();
+  const auto path = get_snapshot_path(get_state_directory(), 1);
+  std::filesystem::copy(get_state_directory() / "../accounts", path, std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(get_error_code(resume_replay()), "audit_state_invalid");
+  std::filesystem::remove(get_state_directory() / "audit-progress");
+  EXPECT_EQ(get_error_code(resume_replay()), "audit_state_invalid");
+  EXPECT_TRUE(std::filesystem::exists(path));
 }
 
 TEST_F(ReplayTest, FailsOnACertifiedHeaderThatExecutionDoesNotYield) {

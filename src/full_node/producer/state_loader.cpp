@@ -3,6 +3,7 @@
 #include "base/hex.hpp"
 #include "history/snapshot_ids.hpp"
 #include "history/snapshot_quarantine.hpp"
+#include "history/snapshot_state.hpp"
 
 namespace proofledger {
 namespace {
@@ -26,16 +27,11 @@ Result<LedgerState> load_snapshot(FileSystem& file_system, const ChainContext& c
   auto tries = read_snapshot_ids(*reader, pages, {.verifies_pages = page_check == PageCheck::all_pages});
   PROOFLEDGER_RETURN_IF_ERROR(tries);
   LedgerState state = create_state(chain, header, std::make_shared<IdStore>(std::move(*tries), pages));
-  PROOFLEDGER_RETURN_IF_ERROR(reader->read_accounts([&](std::span<const Account> accounts) {
-    state.executor->append_accounts(accounts);
-    state.committer->append_accounts(accounts);
-  }));
-  const Registry registry = reader->get_info().get_registry(chain.genesis);
-  state.executor->set_registry(registry);
-  state.committer->set_registry(registry);
-  if (const Hash root = state.committer->compute_initial_root(); root != header.state_root) {
+  const Result<Hash> root = load_snapshot_accounts(*reader, chain.genesis, *state.executor, *state.committer);
+  PROOFLEDGER_RETURN_IF_ERROR(root);
+  if (*root != header.state_root) {
     return make_error("state_root_mismatch", "{} has the state root {}, but block {} has {}", path.string(),
-                      format_hex(root), header.height, format_hex(header.state_root));
+                      format_hex(*root), header.height, format_hex(header.state_root));
   }
   state.committer->start_at(header);
   return state;

@@ -7,7 +7,8 @@
 
 #include "base/hex.hpp"
 #include "base/parallel.hpp"
-#include "history/snapshot.hpp"
+#include "history/snapshot_ids.hpp"
+#include "history/snapshot_state.hpp"
 #include "ids/id_flush.hpp"
 
 namespace proofledger {
@@ -47,39 +48,111 @@ Result<BlockPtr> prepare_block(const ChainContext& chain, BlockSource& source, c
 /// Of the page cache, and of the buffers after a flush.
 constexpr uint64_t id_memory_size = uint64_t{256} << 20;
 
-size_t count_validators(const Membership& membership) {
-  return std::ranges::count(membership.validators, false, &ValidatorMember::is_vacant);
+constexpr uint64_t id_chunk_size = uint64_t{1} << 20;
+
+uint64_t draw_file_number() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>()(random);
 }
 
 }  // namespace
 
-Replay::Replay(const ChainContext& chain, std::shared_ptr<IdStore> id_store)
-    : chain_(&chain),
-      id_store_(std::move(id_store)),
-      executor_(Executor::create(chain, 0, id_store_)),
-      committer_(Committer::create(id_store_)),
-      header_(chain.genesis_header),
-      checkpoint_(make_pinned_checkpoint(chain)),
-      validator_count_(count_validators(chain.membership)) {
-  committer_->set_registry(get_registry());
-}
-
 Result<Replay> Replay::create(const ChainContext& chain, FileSystem& file_system,
                               const std::filesystem::path& genesis_accounts_file,
                               const std::filesystem::path& scratch_directory) {
-  const auto pages = std::make_shared<IdPageDirectory>(file_system, scratch_directory, id_memory_size);
-  Replay replay(chain, std::make_shared<IdStore>(IdTries(), pages));
-  PROOFLEDGER_RETURN_IF_ERROR(read_snapshot(file_system, genesis_accounts_file, [&](std::span<const Account> accounts) {
-    replay.executor_->append_accounts(accounts);
-    replay.committer_->append_accounts(accounts);
-  }));
-  const Hash state_root = replay.committer_->compute_initial_root();
-  if (state_root != chain.genesis.state_root) {
-    return make_error("genesis_accounts_mismatch", "the accounts in {} have the state root {}, but the genesis has {}",
-                      genesis_accounts_file.string(), format_hex(state_root), format_hex(chain.genesis.state_root));
-  }
-  replay.committer_->start_at(chain.genesis_header);
+  Replay replay(chain, make_genesis_progress(chain));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      replay.load_state(file_system, genesis_accounts_file, scratch_directory, "genesis_accounts_mismatch"));
   return replay;
+}
+
+Result<Replay> Replay::resume(const ChainContext& chain, FileSystem& file_system,
+                              const std::filesystem::path& genesis_accounts_file, AuditState state) {
+  Replay replay(chain, state.get_progress());
+  const std::filesystem::path& directory = state.get_directory();
+  if (const Height height = replay.get_header().height; height == 0) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        replay.load_state(file_system, genesis_accounts_file, directory, "genesis_accounts_mismatch"));
+  } else if (const Status status =
+                 replay.load_state(file_system, get_snapshot_path(directory, height), directory, "audit_state_invalid");
+             !status) {
+    return make_error("audit_state_invalid", "{}; give an empty directory to audit from the genesis",
+                      status.error().message);
+  }
+  replay.state_ = std::move(state);
+  return replay;
+}
+
+Status Replay::load_state(FileSystem& file_system, const std::filesystem::path& path,
+                          const std::filesystem::path& page_directory, ErrorCode mismatch_code) {
+  const BlockHeader& header = get_header();
+  std::shared_ptr<const ChainContext> epoch_chain;
+  if (progress_.membership.epoch != chain_->membership.epoch) {
+    const auto created = create_epoch_context(*chain_, progress_.membership, progress_.base_header);
+    PROOFLEDGER_RETURN_IF_ERROR(created);
+    epoch_chain = *created;
+  }
+  auto reader = SnapshotReader::open(file_system, path);
+  PROOFLEDGER_RETURN_IF_ERROR(reader);
+  const auto pages = std::make_shared<IdPageDirectory>(file_system, page_directory, id_memory_size);
+  auto tries = read_snapshot_ids(*reader, pages, {});
+  PROOFLEDGER_RETURN_IF_ERROR(tries);
+  id_store_ = std::make_shared<IdStore>(std::move(*tries), pages);
+  executor_ = Executor::create(epoch_chain ? *epoch_chain : *chain_, header.height, id_store_);
+  committer_ = Committer::create(id_store_);
+  const Result<Hash> state_root = load_snapshot_accounts(*reader, chain_->genesis, *executor_, *committer_);
+  PROOFLEDGER_RETURN_IF_ERROR(state_root);
+  if (*state_root != header.state_root) {
+    return make_error(mismatch_code, "the accounts in {} have the state root {}, but height {} has {}", path.string(),
+                      format_hex(*state_root), header.height, format_hex(header.state_root));
+  }
+  committer_->start_at(header);
+  return {};
+}
+
+Status Replay::verify_header_is_final(BlockSource& source, Height finalized_height) const {
+  const Height height = get_header().height;
+  if (height == 0) return {};
+  if (finalized_height >= height) {
+    const auto headers = source.fetch_final_headers(height);
+    PROOFLEDGER_RETURN_IF_ERROR(headers);
+    if (headers->front() == get_header()) return {};
+  }
+  return make_error(
+      "audited_block_reverted",
+      "the chain, with finalized height {}, lacks the block {} of height {} that an earlier audit verified",
+      finalized_height, format_hex(hash_header(get_header())), height);
+}
+
+void Replay::save_state() {
+  if (!state_ || state_->get_progress().header == get_header()) return;
+  const Hash tree_root = compute_tree_root(committer_->prove_finalized_account(0, /*first_nonce=*/0)).value();
+  IdFlush flush(id_store_, id_store_->pin_tries(), {.buffer_size_max = id_memory_size}, draw_file_number());
+  const SnapshotInfo info{get_header().height, executor_->begin_snapshot(), tree_root, get_registry(),
+                          flush.get_plan().get_entry_count()};
+  const auto writer =
+      SnapshotWriter::create(id_store_->get_page_directory()->get_file_system(),
+                             get_snapshot_path(state_->get_directory(), info.height), info, flush.list_files());
+  for (auto buckets = flush.write_buckets(id_chunk_size); !buckets.empty();
+       buckets = flush.write_buckets(id_chunk_size)) {
+    for (const StoredBucket& bucket : buckets) writer->append_id_bucket(bucket);
+  }
+  for (uint64_t count = 0; count < info.account_count; count += scan_chunk_account_count) {
+    writer->append_accounts(executor_->read_snapshot_accounts(scan_chunk_account_count));
+  }
+  writer->commit();
+  flush.adopt_pages();
+  state_->store_progress(progress_);
+}
+
+void Replay::flush_ids() {
+  flushed_transaction_count_ = progress_.transaction_count;
+  if (state_) return save_state();
+  flush_ids_to_scratch_file(id_store_, id_memory_size, draw_file_number());
+}
+
+size_t Replay::get_validator_count() const {
+  return std::ranges::count(progress_.membership.validators, false, &ValidatorMember::is_vacant);
 }
 
 Status Replay::run(BlockSource& source, const ReplayOptions& options) {
@@ -87,10 +160,10 @@ Status Replay::run(BlockSource& source, const ReplayOptions& options) {
   std::deque<BlockHeader> headers;
   std::deque<std::future<Result<BlockPtr>>> blocks;
   const size_t window_size = get_core_count() + extra_block_count;
-  while (header_.height < options.last_height) {
-    while (blocks.size() < std::min<uint64_t>(window_size, options.last_height - header_.height)) {
+  while (get_header().height < options.last_height) {
+    while (blocks.size() < std::min<uint64_t>(window_size, options.last_height - get_header().height)) {
       if (blocks.size() == headers.size()) {
-        const auto fetched = source.fetch_final_headers(header_.height + headers.size() + 1);
+        const auto fetched = source.fetch_final_headers(get_header().height + headers.size() + 1);
         PROOFLEDGER_RETURN_IF_ERROR(fetched);
         headers.insert(headers.end(), fetched->begin(), fetched->end());
       }
@@ -101,11 +174,9 @@ Status Replay::run(BlockSource& source, const ReplayOptions& options) {
     Result<BlockPtr> block = blocks.front().get();
     PROOFLEDGER_RETURN_IF_ERROR(block);
     PROOFLEDGER_RETURN_IF_ERROR(apply_block(std::move(*block), headers.front()));
-    if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(header_));
-    if (transaction_count_ - flushed_transaction_count_ >= options.id_flush_transaction_count) {
-      flushed_transaction_count_ = transaction_count_;
-      std::random_device random;
-      flush_ids_to_scratch_file(id_store_, id_memory_size, std::uniform_int_distribution<uint64_t>()(random));
+    if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(get_header()));
+    if (progress_.transaction_count - flushed_transaction_count_ >= options.id_flush_transaction_count) {
+      flush_ids();
     }
     blocks.pop_front();
     headers.pop_front();
@@ -115,10 +186,12 @@ Status Replay::run(BlockSource& source, const ReplayOptions& options) {
 
 Status Replay::apply_block(BlockPtr block, const BlockHeader& certified_header) {
   const Height height = certified_header.height;
-  if (block->descriptor.height != header_.height + 1 || block->descriptor.parent_ordering_id != header_.ordering_id) {
-    return make_error("header_mismatch", "final block {} is not the child of final block {}", height, header_.height);
+  if (block->descriptor.height != get_header().height + 1 ||
+      block->descriptor.parent_ordering_id != get_header().ordering_id) {
+    return make_error("header_mismatch", "final block {} is not the child of final block {}", height,
+                      get_header().height);
   }
-  transaction_count_ += block->transactions.size();
+  progress_.transaction_count += block->transactions.size();
   const ExecutedBlockPtr executed = executor_->replay_block(std::move(block), certified_header.next_membership_hash);
   committer_->append_block(executed);
   const BlockHeader replayed_header = committer_->commit_block(height)->header;
@@ -131,10 +204,11 @@ Status Replay::apply_block(BlockPtr block, const BlockHeader& certified_header) 
   }
   executor_->finalize(height);
   committer_->finalize(height);
-  header_ = replayed_header;
+  progress_.header = replayed_header;
   if (executed->change_index) {
-    checkpoint_ = {header_.epoch + 1, hash_header(header_)};
-    validator_count_ = count_validators(executed->next_membership->membership);
+    progress_.checkpoints.push_back({replayed_header.epoch + 1, hash_header(replayed_header)});
+    progress_.membership = executed->next_membership->membership;
+    progress_.base_header = replayed_header;
   }
   return {};
 }
@@ -161,7 +235,7 @@ Status Replay::verify_supply() {
   for (const auto& [code, total] : totals) {
     if (total != supplies[code]) {
       return make_error("supply_mismatch", "the {} balances at height {} sum to {}, but the supply is {}",
-                        std::string_view(code.data(), code.size()), header_.height, total, supplies[code]);
+                        std::string_view(code.data(), code.size()), get_header().height, total, supplies[code]);
     }
   }
   return {};

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "audit/audit_state.hpp"
 #include "audit/block_source.hpp"
-#include "base/shard.hpp"
 #include "ledger/committer.hpp"
 
 namespace proofledger {
@@ -16,7 +16,8 @@ struct ReplayOptions {
   std::function<Status(const BlockHeader&)> on_header;
   /// Limits the signature checks to the heights in this shard, so that several hosts can divide them.
   Shard signature_shard;
-  /// After each this many transactions, buffered ids move to the scratch directory. Tests lower it.
+  /// After each this many transactions, buffered ids move to the scratch directory, or the state is saved. Tests lower
+  /// it.
   uint64_t id_flush_transaction_count = 8'000'000;
 };
 
@@ -28,7 +29,14 @@ class Replay {
   static Result<Replay> create(const ChainContext& chain, FileSystem& file_system,
                                const std::filesystem::path& genesis_accounts_file,
                                const std::filesystem::path& scratch_directory);
+  /// Like create(), but continues from `state` if that is above the genesis, and saves to it. Fails with
+  /// "audit_state_invalid" if its snapshot is unusable.
+  static Result<Replay> resume(const ChainContext& chain, FileSystem& file_system,
+                               const std::filesystem::path& genesis_accounts_file, AuditState state);
 
+  /// Fails with "audited_block_reverted" unless the replayed header is final on the chain of `source`, whose finalized
+  /// height is `finalized_height`.
+  Status verify_header_is_final(BlockSource& source, Height finalized_height) const;
   /// Executes the final blocks up to options.last_height, and fails unless each yields exactly its certified header.
   /// Blocks are fetched and their signatures verified on all cores, ahead of the execution.
   Status run(BlockSource& source, const ReplayOptions& options);
@@ -39,27 +47,36 @@ class Replay {
   /// Checks, by a full scan, that the balances in each currency sum to its supply.
   Status verify_supply();
 
-  const BlockHeader& get_header() const { return header_; }
+  /// Does nothing unless the replay is a result of resume(), and has advanced since it last saved.
+  void save_state();
+
+  const BlockHeader& get_header() const { return progress_.header; }
   // The next two describe the epoch after the replayed blocks.
-  const PinnedCheckpoint& get_checkpoint() const { return checkpoint_; }
-  size_t get_validator_count() const { return validator_count_; }
-  uint64_t get_transaction_count() const { return transaction_count_; }
+  const PinnedCheckpoint& get_checkpoint() const { return progress_.checkpoints.back(); }
+  size_t get_validator_count() const;
+  bool has_passed(const PinnedCheckpoint& checkpoint) const {
+    return std::ranges::count(progress_.checkpoints, checkpoint) != 0;
+  }
+  uint64_t get_transaction_count() const { return progress_.transaction_count; }
   uint32_t get_account_count() const { return executor_->get_account_count(); }
 
  private:
-  Replay(const ChainContext& chain, std::shared_ptr<IdStore> id_store);
+  Replay(const ChainContext& chain, ReplayProgress progress)
+      : chain_(&chain), progress_(std::move(progress)), flushed_transaction_count_(progress_.transaction_count) {}
 
+  /// Loads the snapshot of the current header. Fails with `mismatch_code` if it has another state root.
+  Status load_state(FileSystem& file_system, const std::filesystem::path& path,
+                    const std::filesystem::path& page_directory, ErrorCode mismatch_code);
+  void flush_ids();
   Status apply_block(BlockPtr block, const BlockHeader& certified_header);
 
   const ChainContext* chain_;
   std::shared_ptr<IdStore> id_store_;
   std::unique_ptr<Executor> executor_;
   std::unique_ptr<Committer> committer_;
-  BlockHeader header_;
-  PinnedCheckpoint checkpoint_;
-  size_t validator_count_;
-  uint64_t transaction_count_ = 0;
-  uint64_t flushed_transaction_count_ = 0;
+  ReplayProgress progress_;
+  uint64_t flushed_transaction_count_;
+  std::optional<AuditState> state_;
 };
 
 }  // namespace proofledger

@@ -11,6 +11,7 @@
 #include "cli/shard_option.hpp"
 #include "cli/url_options.hpp"
 #include "deployment/cluster.hpp"
+#include "files/data_directory_lock.hpp"
 #include "files/directory_lock.hpp"
 #include "net/host.hpp"
 
@@ -34,6 +35,8 @@ struct AuditOptions {
   Shard signature_shard;
   /// Unlike /tmp, it is not in memory on usual systems.
   std::string scratch_directory = "/var/tmp";
+  /// Empty if the audit starts at the genesis and saves nothing.
+  std::string state_directory;
 };
 
 struct ReplayedChain {
@@ -41,6 +44,7 @@ struct ReplayedChain {
   Replay replay;
   size_t queried_validator_count = 0;
   size_t checked_validator_count = 0;
+  Height resumed_height = 0;
 };
 
 /// Fills in the options that were not given from the cluster directory.
@@ -81,6 +85,29 @@ Result<Height> fetch_current_height(const std::shared_ptr<const ChainContext>& c
       [](const RegistryAnswer& answer) { return answer.finality.headers.front().height; });
 }
 
+Result<Replay> create_replay(const ChainContext& chain, const AuditOptions& options) {
+  FileSystem& file_system = get_native_file_system();
+  if (options.state_directory.empty()) {
+    return Replay::create(chain, file_system, options.genesis_accounts_file, options.scratch_directory);
+  }
+  return AuditState::open(file_system, options.state_directory, chain, options.signature_shard)
+      .and_then([&](AuditState state) {
+        return Replay::resume(chain, file_system, options.genesis_accounts_file, std::move(state));
+      });
+}
+
+/// Compares the validators' headers up to the replayed one, which the replay does not reproduce.
+Status compare_earlier_headers(const ValidatorReports& reports, const Replay& replay, BlockSource& source) {
+  for (auto report = reports.headers.upper_bound(0);
+       report != reports.headers.end() && report->first < replay.get_header().height;
+       report = reports.headers.upper_bound(report->first)) {
+    const auto headers = source.fetch_final_headers(report->first);
+    PROOFLEDGER_RETURN_IF_ERROR(headers);
+    PROOFLEDGER_RETURN_IF_ERROR(reports.compare_header(headers->front()));
+  }
+  return reports.compare_header(replay.get_header());
+}
+
 /// Replays every block that a holder or validator reports as final now, and compares the validators' headers. Only an
 /// audit verifies signatures and needs a validator.
 Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_audit) {
@@ -92,7 +119,7 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
   auto client_options = load_client_options(options->connection);
   PROOFLEDGER_RETURN_IF_ERROR(client_options);
   // The replay needs the certificates of all epochs. Reaching the checkpoint confirms every header before it.
-  std::optional<PinnedCheckpoint> unreached = std::exchange(client_options->settings.checkpoint, std::nullopt);
+  const std::optional<PinnedCheckpoint> checkpoint = std::exchange(client_options->settings.checkpoint, std::nullopt);
   const auto holder_height = fetch_finalized_height(*chain, endpoints);
   PROOFLEDGER_RETURN_IF_ERROR(holder_height);
   std::vector<std::string> urls = options->validator_urls;
@@ -111,13 +138,13 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
     last_height = std::max(last_height, *current_height);
   }
 
-  auto replay =
-      Replay::create(**chain, get_native_file_system(), options->genesis_accounts_file, options->scratch_directory);
+  auto replay = create_replay(**chain, *options);
   PROOFLEDGER_RETURN_IF_ERROR(replay);
-  PROOFLEDGER_RETURN_IF_ERROR(reports.compare_header(replay->get_header()));
+  const Height resumed_height = replay->get_header().height;
   const auto source = connect_block_source(*chain, *client_options);
   PROOFLEDGER_RETURN_IF_ERROR(source);
-  if (unreached == replay->get_checkpoint()) unreached.reset();
+  PROOFLEDGER_RETURN_IF_ERROR(replay->verify_header_is_final(**source, last_height));
+  PROOFLEDGER_RETURN_IF_ERROR(compare_earlier_headers(reports, *replay, **source));
   auto report_time = std::chrono::steady_clock::now() + progress_interval;
   const auto on_header = [&](const BlockHeader& header) {
     if (const auto time = std::chrono::steady_clock::now(); time >= report_time) {
@@ -125,7 +152,6 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
                                  replay->get_transaction_count()));
       report_time = time + progress_interval;
     }
-    if (unreached == replay->get_checkpoint()) unreached.reset();
     return reports.compare_header(header);
   };
   PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
@@ -140,15 +166,19 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
     last_height = std::max(last_height, fetch_finalized_height(*chain, endpoints).value_or(0));
     PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
   }
-  if (unreached) {
+  if (checkpoint && !replay->has_passed(*checkpoint)) {
     return make_error("checkpoint_mismatch", "the {} final blocks do not lead to the checkpoint {}", last_height,
-                      format_pinned_checkpoint(*unreached));
+                      format_pinned_checkpoint(*checkpoint));
   }
   PROOFLEDGER_RETURN_IF_ERROR(replay->verify_supply());
-  return ReplayedChain{*chain, std::move(*replay), options->validator_urls.size(), reports.checked_count};
+  replay->save_state();
+  return ReplayedChain{*chain, std::move(*replay), options->validator_urls.size(), reports.checked_count,
+                       resumed_height};
 }
 
 Result<CommandOutput> run_audit(const AuditOptions& options) {
+  const auto lock = options.state_directory.empty() ? nullptr : DataDirectoryLock::acquire(options.state_directory);
+  PROOFLEDGER_RETURN_IF_ERROR(lock);
   return replay_chain(options, true).map([&](const ReplayedChain& replayed) {
     const Replay& replay = replayed.replay;
     boost::json::object supply;
@@ -157,6 +187,7 @@ Result<CommandOutput> run_audit(const AuditOptions& options) {
     }
     return CommandOutput{.json = {{"ok", true},
                                   {"finalized_height", replay.get_header().height},
+                                  {"resumed_height", replayed.resumed_height},
                                   {"state_root", format_hex(replay.get_header().state_root)},
                                   {"transaction_count", replay.get_transaction_count()},
                                   {"account_count", replay.get_account_count()},
@@ -226,6 +257,9 @@ void add_audit_commands(CommandLine& command_line) {
   add_replay_options(audit, *options);
   audit.add_flag("--skip-validators", options->skips_validators, "Pass without comparing any validator's headers")
       ->excludes("--validator-urls");
+  audit.add_option("--state-directory", options->state_directory, "Save the verified state here, and resume from it")
+      ->excludes("--scratch-directory")
+      ->type_name("DIR");
   add_shard_option(audit, "--signature-shard", options->signature_shard,
                    "Check signatures only at the heights I modulo N");
 
