@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the reference traffic with idempotency keys on a local cluster that keeps its ids between runs, and audits it."""
+"""Runs keyed reference traffic on a local cluster that keeps its ids between runs, and audits it."""
 
 import argparse
 import json

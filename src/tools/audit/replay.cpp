@@ -84,7 +84,7 @@ Result<Replay> Replay::resume(const ChainContext& chain, FileSystem& file_system
 }
 
 Status Replay::load_state(FileSystem& file_system, const std::filesystem::path& path,
-                          const std::filesystem::path& page_directory, ErrorCode mismatch_code) {
+                          const std::filesystem::path& page_directory, const ErrorCode& mismatch_code) {
   const BlockHeader& header = get_header();
   std::shared_ptr<const ChainContext> epoch_chain;
   if (progress_.membership.epoch != chain_->membership.epoch) {

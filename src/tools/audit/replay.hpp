@@ -66,7 +66,7 @@ class Replay {
 
   /// Loads the snapshot of the current header. Fails with `mismatch_code` if it has another state root.
   Status load_state(FileSystem& file_system, const std::filesystem::path& path,
-                    const std::filesystem::path& page_directory, ErrorCode mismatch_code);
+                    const std::filesystem::path& page_directory, const ErrorCode& mismatch_code);
   void flush_ids();
   Status apply_block(BlockPtr block, const BlockHeader& certified_header);
 
