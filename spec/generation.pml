@@ -34,6 +34,8 @@
 /* The number of the latest loss, which is that of its generation, and whether validators can vote since. */
 byte loss_number = 1;
 bit is_recovered;
+/* The recovery has given that number to honest validators with a third of the stake. It names none on a running chain. */
+bit requires_number;
 /* The final chain above the lock: its first block, and its generation. */
 byte final_first, final_generation;
 
@@ -98,18 +100,27 @@ inline execute_block() {
 #elif defined(NO_STORED_BLOCK_CHECK)
 /* The holder had this block on its disk, but the declaration does not name it. */
 #define IS_EXEMPT (STEP_BLOCK == KEYED_PAYMENT && step_first == NONE)
+#elif defined(NO_KEPT_PRECEDENCE)
+/* The leader shows a lock proof, which it has assembled from the old custody certificate. */
+#define IS_EXEMPT (STEP_BLOCK == OLD)
 #else
 #define IS_EXEMPT false
 #endif
 
-/* The holders' rule. An attestation covers all ancestors of its block. */
+#ifdef NO_CUSTODY_NUMBER
+#define IS_NUMBER_ACCEPTED(number) true
+#else
+#define IS_NUMBER_ACCEPTED(number) (!requires_number || (number) >= loss_number)
+#endif
+
+/* The holders' rule. An attestation covers all ancestors of its block, and names the holder's stored declaration. */
 inline attest_blocks() {
   step_first = final_first;
   step_generation = final_generation;
   step_is_allowed = true;
   for (step_offset : 0 .. BLOCK_COUNT - 1) {
     if
-    :: STEP_BLOCK == NONE || step_generation >= adopted[step_index] || STEP_BLOCK == KEPT || STEP_BLOCK == OLD ||
+    :: STEP_BLOCK == NONE || step_generation >= adopted[step_index] || STEP_BLOCK == KEPT ||
        (STARTS_ADOPTED && FOLLOWS_KEPT_TIP)
     :: IS_EXEMPT -> step_generation = (STEP_BLOCK == INVALID_START -> adopted[step_index] : step_generation)
     :: else -> step_is_allowed = false
@@ -119,7 +130,7 @@ inline attest_blocks() {
 #endif
     execute_block()
   }
-  attesters = attesters | step_is_allowed << step_index
+  attesters = attesters | (step_is_allowed && IS_NUMBER_ACCEPTED(stored[step_index])) << step_index
 }
 
 inline finalize_blocks() {
@@ -130,13 +141,10 @@ inline finalize_blocks() {
                              (STEP_BLOCK != PAYMENT && (STEP_BLOCK != KEYED_PAYMENT || step_generation != 0)));
     execute_block();
 #ifndef INTERVAL_ONLY
-    CHECK(is_stored_block_kept, step_first == NONE || step_first == KEPT || step_first == OLD);
+    CHECK(is_stored_block_kept, step_first == NONE || step_first == KEPT || (step_first == OLD && !requires_number));
 #endif
 #ifdef REACH_PAYMENT
-    CHECK(is_unreached, !(STEP_BLOCK == PAYMENT && step_generation == LOSS_COUNT && step_first == KEPT));
-#endif
-#ifdef REACH_OLD_BLOCK
-    CHECK(is_unreached, !(STEP_BLOCK == PAYMENT && step_first == OLD));
+    CHECK(is_unreached, !(STEP_BLOCK == PAYMENT && step_generation == LOSS_COUNT && requires_number));
 #endif
   }
   final_first = step_first;
@@ -157,7 +165,7 @@ inline adopt_declaration() {
 /* Every disk returns to a backup, which has the lock and possibly the holder's declaration. */
 inline lose_blocks() {
   loss_number++;
-  is_recovered = false;
+  is_recovered = false; requires_number = false;
   final_first = NONE; final_generation = 0; acknowledgers = 0;
   clear_blocks();
   for (step_offset : 0 .. HONEST_COUNT - 1) {
@@ -174,7 +182,8 @@ inline lose_blocks() {
 #else
 #define MAY_ACKNOWLEDGE (stored[step_index] == loss_number)
 #endif
-#define HAS_CUSTODY (COUNT_BITS(attesters) + LIAR_COUNT >= CUSTODY_COUNT || (blocks[0] == OLD && blocks[1] == NONE))
+#define HAS_OLD_CUSTODY (blocks[0] == OLD && blocks[1] == NONE && IS_NUMBER_ACCEPTED(loss_number - 1))
+#define HAS_CUSTODY (COUNT_BITS(attesters) + LIAR_COUNT >= CUSTODY_COUNT || HAS_OLD_CUSTODY)
 
 active proctype adversary() {
   do
@@ -186,7 +195,8 @@ active proctype adversary() {
     :: /* A restart. */ adopted[step_index] = stored[step_index]
     :: !is_recovered && MAY_ACKNOWLEDGE -> acknowledgers = acknowledgers | 1 << step_index
     :: !is_recovered && COUNT_BITS(acknowledgers) + LIAR_COUNT >= ACKNOWLEDGEMENT_COUNT ->
-       is_recovered = true; acknowledgers = 0
+       is_recovered = true; acknowledgers = 0;
+       select(step_number : 0 .. 1); requires_number = step_number
 #ifdef NO_RETENTION
     :: /* A later recovery, which has witnesses and so no generation, replaces the declaration. */
        is_recovered -> adopted[step_index] = 0

@@ -48,12 +48,13 @@ TEST(CustodyTest, AttestationIsBoundToItsChainBlockAndSigner) {
   const TestChain chain;
   const CustodyAttestation attestation = chain.make_custody_certificate(test_block).attestations[0];
   const ChainContext& context = chain.get_context();
-  EXPECT_TRUE(verify_custody_attestation(context, test_block, attestation));
-  EXPECT_FALSE(verify_custody_attestation(TestChain({.salt = 1}).get_context(), test_block, attestation));
-  EXPECT_FALSE(verify_custody_attestation(context, {8, test_block.ordering_id}, attestation));
-  EXPECT_FALSE(verify_custody_attestation(context, {7, make_test_hash(8)}, attestation));
-  EXPECT_FALSE(verify_custody_attestation(context, test_block, {1, attestation.signature}));
-  EXPECT_FALSE(verify_custody_attestation(context, test_block, {UINT32_MAX, attestation.signature}));
+  EXPECT_TRUE(verify_custody_attestation(context, test_block, 0, attestation));
+  EXPECT_FALSE(verify_custody_attestation(TestChain({.salt = 1}).get_context(), test_block, 0, attestation));
+  EXPECT_FALSE(verify_custody_attestation(context, test_block, 1, attestation));
+  EXPECT_FALSE(verify_custody_attestation(context, {8, test_block.ordering_id}, 0, attestation));
+  EXPECT_FALSE(verify_custody_attestation(context, {7, make_test_hash(8)}, 0, attestation));
+  EXPECT_FALSE(verify_custody_attestation(context, test_block, 0, {1, attestation.signature}));
+  EXPECT_FALSE(verify_custody_attestation(context, test_block, 0, {UINT32_MAX, attestation.signature}));
 }
 
 }  // namespace

@@ -135,6 +135,16 @@ TEST_F(VotingRecordTest, PowerLossNeverSeparatesALockFromItsOversizedProof) {
   EXPECT_GT(completed_view, 1);
 }
 
+TEST_F(VotingRecordTest, GenerationsAreStoredWithAndWithoutTheOverflowArea) {
+  for (const uint32_t signer_count : {4U, uint32_t{producer_count_max}}) {
+    VotingRecord record = make_locked_record(1, signer_count);
+    record.lock_proof->generation = 7;
+    record.custody_generation_min = 8;
+    open_file()->write_record(record);
+    EXPECT_EQ(open_file()->get_loaded_record(), record);
+  }
+}
+
 TEST_F(VotingRecordTest, CorruptOverflowAreaLosesOnlyTheLockProof) {
   open_file()->write_record(make_locked_record(1, producer_count_max));
   constexpr uint64_t second_area_offset = 16384 + 65536;

@@ -32,7 +32,8 @@ class VotingRulesTest : public testing::Test {
       header = make_test_headers(header, 1, variant).front();
       header.ordering_id = compute_ordering_id(descriptor);
       descriptors[header.ordering_id] = descriptor;
-      headers.add_header(header, is_verified);
+      headers.add_header(header);
+      if (is_verified) headers.add_verified_header(header, 0);
       if (is_verified) headers.add_custody({.block = {header.height, header.ordering_id}});
       tips.push_back(make_reference(header));
     }
@@ -178,7 +179,7 @@ TEST_F(VotingRulesTest, LinkLeadsToABlockOnlyFromItsParent) {
 TEST_F(VotingRulesTest, EveryBlockAfterTheJustifyIsVerified) {
   enter_first_view();
   const std::vector<BlockReference> unverified = add_branch(2, false);
-  headers.add_header(*headers.find_header(HeaderTree::get_key(unverified[2])), true);
+  headers.add_verified_header(*headers.find_header(HeaderTree::get_key(unverified[2])), 0);
   EXPECT_EQ(vote({1, 1}, unverified[2], genesis), "range_unverified");
   BlockReference other_data = trunk[1];
   other_data.ordering_id = make_test_hash(5);
@@ -216,6 +217,21 @@ TEST_F(VotingRulesTest, CertificateTwoRoundsAboveTheRecoverysLockReleasesItsBloc
   const QuorumCertificate dropping = make_certificate({1, 7}, trunk[0]);
   view_join = make_join(10, dropping);
   EXPECT_EQ(vote({10, 1}, fork[1], dropping), "ok");
+}
+
+TEST_F(VotingRulesTest, RecoveryThatStartsAGenerationRevokesEarlierCustody) {
+  ASSERT_TRUE(rules.rejoin_by_recovery({8, genesis, {}, {get_block_key(trunk[0])}, /*starts_generation=*/true}));
+  view_join = make_join(9, genesis);
+  EXPECT_EQ(vote({9, 1}, trunk[1], genesis), "range_unverified");
+  const BlockHeader header = headers.find_header(HeaderTree::get_key(trunk[1])).value();
+  headers.add_verified_header(header, 7);
+  EXPECT_EQ(vote({9, 1}, trunk[1], genesis), "range_unverified");
+  headers.add_verified_header(header, 8);
+  EXPECT_EQ(vote({9, 1}, trunk[1], genesis), "ok");
+
+  QuorumCertificate next_genesis = genesis;
+  next_genesis.vote.epoch = 1;
+  EXPECT_EQ(VotingRules(rules.get_record(), next_genesis).get_record().custody_generation_min, 8);
 }
 
 TEST_F(VotingRulesTest, JustifyIsAtMostTwoRoundsBack) {

@@ -133,7 +133,7 @@ class DataWithholder final : public ForwardingTransport {
 
   CustodyCertificate assemble_custody(const BlockKey& block) {
     std::map<uint32_t, Signature> signatures = colluder_signatures_[block];
-    signatures[context_.self.index] = identity_key_.sign(hash_custody_claim(context_.chain, block).bytes);
+    signatures[context_.self.index] = identity_key_.sign(hash_custody_claim(context_.chain, block, 0).bytes);
     CustodyCertificate certificate{.block = block};
     for (const auto& [index, signature] : signatures) certificate.attestations.push_back({index, signature});
     return certificate;

@@ -28,7 +28,11 @@ void sign_as_producer(const ChainContext& chain, NodeId signer, AnyMessage& mess
       [&](ViewRequest& part) {
         if (part.producer_index == signer.index) part = sign_view_request(chain, signer.index, key, part.view);
       },
-      [&](AttestationList::Entry& part) { part.signature = key.sign(hash_custody_claim(chain, part.block).bytes); },
+      [&](AttestationList& part) {
+        for (auto& [block, signature] : part.entries) {
+          signature = key.sign(hash_custody_claim(chain, block, part.generation).bytes);
+        }
+      },
       [&](Batch& part) {
         if (part.position.producer_index != signer.index) return;
         part = seal_batch(chain.chain_id, key, part.position, part.transactions)->batch;
@@ -38,6 +42,9 @@ void sign_as_producer(const ChainContext& chain, NodeId signer, AnyMessage& mess
 }
 
 void sign_as_validator(const ChainContext& chain, NodeId signer, AnyMessage& message) {
+  if (auto* claim = std::get_if<LockClaim>(std::get_if<ConsensusMessage>(&message))) {
+    claim->signature = SigningKey(make_test_key_seed(signer)).sign(hash_lock_claim(chain, *claim).bytes);
+  }
   auto* batch = std::get_if<VoteBatch>(std::get_if<ConsensusMessage>(&message));
   if (batch == nullptr) return;
   const MemberMask own_bit = Topology(chain, true).get_member_bit(signer.index);

@@ -222,7 +222,7 @@ void FaultInjector::start_byzantine_behavior() {
   if (member == nullptr) return;
   std::vector<std::string_view> names;
   for (const Fault& fault : get_faults()) {
-    if (fault.role == member->get_id().role) names.push_back(fault.name);
+    if (fault.is_randomly_injected && fault.role == member->get_id().role) names.push_back(fault.name);
   }
   member->restart(random_.draw_element(names));
   if (member->get_id().role == NodeRole::producer) {

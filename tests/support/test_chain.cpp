@@ -140,7 +140,7 @@ FinalityProof TestChain::make_finality_proof(std::vector<BlockHeader> headers) c
 
 CustodyCertificate TestChain::make_custody_certificate(const BlockKey& block, const Signers& signers) const {
   CustodyCertificate certificate{.block = block};
-  const Hash claim = hash_custody_claim(*context_, block);
+  const Hash claim = hash_custody_claim(*context_, block, certificate.generation);
   for (const uint32_t index : resolve_signers(signers, NodeRole::producer)) {
     certificate.attestations.push_back({index, get_signing_key(make_producer_id(index)).sign(claim.bytes)});
   }

@@ -268,6 +268,35 @@ TEST_F(LockProofTest, JustifyMustBeSigned) {
   EXPECT_EQ(count_informed_producers(), 0);
 }
 
+class LockClaimTest : public LockProofTest {
+ protected:
+  LockClaim make_claim(uint32_t validator_index, const LinkedBlock& block, const Rank& rank = {2, 1}) const {
+    LockClaim claim{rank, validator_index, block};
+    claim.signature = cluster.chain.get_signing_key(make_validator_id(validator_index))
+                          .sign(hash_lock_claim(cluster.chain.get_context(), claim).bytes);
+    return claim;
+  }
+};
+
+TEST_F(LockClaimTest, ThirdOfTheStakeMustClaimTheBlockOrADescendant) {
+  ASSERT_EQ(deliver_message(0, make_claim(0, proof.block)), "ok");
+  ASSERT_EQ(deliver_message(0, make_claim(0, proof.block)), "ok");
+  ASSERT_EQ(deliver_message(0, make_claim(1, {{keys.back().height, make_test_hash(9)}})), "ok");
+  ASSERT_EQ(deliver_message(0, make_claim(2, proof.block, {1, 1})), "ok");
+  EXPECT_EQ(count_informed_producers(), 0);
+  ASSERT_EQ(deliver_message(0, make_claim(3, {keys.back()})), "ok");
+  EXPECT_EQ(count_informed_producers(), 1);
+  EXPECT_EQ(cluster.get_producer(0).locked_blocks, std::vector{keys.front()});
+}
+
+TEST_F(LockClaimTest, ClaimMustBeSignedByItsValidator) {
+  LockClaim claim = make_claim(0, proof.block);
+  claim.validator_index = 1;
+  EXPECT_EQ(deliver_message(0, claim), "lock_claim_invalid");
+  claim.validator_index = UINT32_MAX;
+  EXPECT_EQ(deliver_message(1, claim), "lock_claim_invalid");
+}
+
 TEST_F(ViewChangeTest, NewLeaderRetriesWithTheValidatorsLock) {
   // Only the validators see what the first leader certifies from now on. It does not wait for true acknowledgements.
   Acknowledgement forged;

@@ -1,5 +1,7 @@
 # An upgrade from 0.2.0 halted if a forward clock jump was corrected
 
+> [Lock claims](../../decisions/consensus/locks-without-proofs.md) have replaced this exemption.
+
 **Found by** a model tester of the lock proofs, on real processes, in two of two runs.
 
 **Symptom.** Validators of 0.2.0 locked a block after the clocks had jumped forward by an hour, and the clocks were corrected during the upgrade. The chain halted.

@@ -1,5 +1,7 @@
 # An upgrade halted on a locked block if the clocks were set back
 
+> [Lock claims](../../decisions/consensus/locks-without-proofs.md) have replaced this exemption.
+
 **Found by** a model tester of the lock proofs. Validators of 0.2.0 had locked a block, and the clocks were set back by an hour during the upgrade. No remedy resumed the chain.
 
 **Cause.** Only a [lock proof](../membership/missing-votes-lift-removal-guard.md) excused a timestamp in the future, and 0.2.0 stores none.

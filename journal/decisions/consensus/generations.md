@@ -37,7 +37,7 @@ in 80,772, 187,445 and 423,043 states; the last has one loss. Each of these remo
 
 **What the model could not exclude** (`generation_reach_old_block`): attestations name no view, so a custody certificate from before the loss stays
 valid, and a lying leader can finalize its block. Holders must then accept it, or halt for good. Its transactions all precede the loss. Excluding it
-needs validators to tell new attestations from old ones, which is a new voting rule.
+needs validators to tell new attestations from old ones, which is a new voting rule. It was [added later](custody-generations.md).
 
 A release quorum suffices while the absent and the lying holders cannot certify custody. With 16 holders that is 7 together, although 5 may be absent and 5
 may lie. So `apply` waits 3 s for all of them, and holders pass the start on.

@@ -11,7 +11,11 @@ constexpr size_t block_count_max = 4 * tail_block_count_max;
 }  // namespace
 
 CustodyTracker::CustodyTracker(const HolderContext& context, const BlockTree& tree)
-    : context_(context), tree_(tree), attested_chains_(producer_count_max) {}
+    : context_(context), tree_(tree), attested_chains_(producer_count_max), generations_(producer_count_max) {}
+
+void CustodyTracker::set_holder_generation(uint32_t holder_index, uint64_t generation) {
+  if (std::exchange(generations_[holder_index], generation) != generation) attested_chains_[holder_index].clear();
+}
 
 void CustodyTracker::start_epoch() {
   for (AttestedChain& chain : attested_chains_) chain.clear();
@@ -33,7 +37,7 @@ void CustodyTracker::attest_durable_blocks() {
   while (height > get_settled_height() && find_attestation(context_.self_index, tree_.get_key(height)) == nullptr) {
     --height;
   }
-  AttestationList list;
+  AttestationList list{.generation = get_generation()};
   while (++height <= std::min(tree_.get_durable_height(), attested_height_max_)) {
     const BlockKey& key = tree_.get_key(height);
     const OrderedBlockPtr& data = tree_.find_entry(key)->data;
@@ -41,7 +45,7 @@ void CustodyTracker::attest_durable_blocks() {
                   std::ranges::any_of(data->block->transactions, find_membership_change))) {
       change_height_ = std::max(change_height_, height);
     }
-    list.entries.push_back({key, context_.key.sign(hash_custody_claim(*context_.chain, key).bytes)});
+    list.entries.push_back({key, context_.key.sign(hash_custody_claim(*context_.chain, key, list.generation).bytes)});
     add_attestation(context_.self_index, list.entries.back());
   }
   if (!list.entries.empty())
@@ -49,7 +53,7 @@ void CustodyTracker::attest_durable_blocks() {
 }
 
 void CustodyTracker::resend_attestations(uint32_t peer_index) const {
-  AttestationList list;
+  AttestationList list{.generation = get_generation()};
   for (const auto& [height, block] : attested_chains_[context_.self_index]) {
     list.entries.push_back({{height, block.ordering_id}, block.signature});
   }
@@ -62,11 +66,12 @@ Status CustodyTracker::handle_attestations(uint32_t sender_index, const Attestat
     return make_error("attestation_list_too_long", "list has {} attestations, expected at most {}", list.entries.size(),
                       block_count_max);
   }
+  set_holder_generation(sender_index, list.generation);
   if (!list.entries.empty()) context_.peers.raise_durable_height(sender_index, list.entries.back().block.height);
   for (const AttestationList::Entry& entry : list.entries) {
     if (entry.block.height <= tree_.get_final_height()) continue;
     if (!add_attestation(sender_index, entry).is_signature_valid.value_or(true)) {
-      return verify_custody_attestation(*context_.chain, entry.block, {sender_index, entry.signature});
+      return verify_custody_attestation(*context_.chain, entry.block, list.generation, {sender_index, entry.signature});
     }
   }
   return {};
@@ -108,6 +113,7 @@ bool CustodyTracker::satisfies_policy(std::span<const CustodyAttestation> attest
 std::vector<CustodyAttestation> CustodyTracker::list_attestations(const BlockKey& key) const {
   std::vector<CustodyAttestation> attestations;
   for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
+    if (generations_[index] != get_generation()) continue;
     if (const AttestedBlock* block = find_attestation(index, key)) attestations.push_back({index, block->signature});
   }
   return attestations;
@@ -121,7 +127,7 @@ std::optional<CustodyCertificate> CustodyTracker::assemble_certificate(const Blo
   };
   while (is_sufficient(attestations)) {
     // Every validator verifies every signature of the certificate.
-    CustodyCertificate certificate{key, attestations};
+    CustodyCertificate certificate{key, attestations, get_generation()};
     for (auto offset = std::ssize(attestations); offset-- > 0;) {
       std::vector<CustodyAttestation> others = certificate.attestations;
       others.erase(others.begin() + offset);
@@ -129,7 +135,8 @@ std::optional<CustodyCertificate> CustodyTracker::assemble_certificate(const Blo
     }
     const auto invalid = std::ranges::find_if(certificate.attestations, [&](const CustodyAttestation& attestation) {
       std::optional<bool>& is_valid = attested_chains_[attestation.producer_index].at(key.height).is_signature_valid;
-      if (!is_valid) is_valid = verify_custody_attestation(*context_.chain, key, attestation).has_value();
+      if (!is_valid)
+        is_valid = verify_custody_attestation(*context_.chain, key, get_generation(), attestation).has_value();
       return !*is_valid;
     });
     if (invalid == certificate.attestations.end()) return certificate;

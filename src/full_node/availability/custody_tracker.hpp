@@ -19,6 +19,8 @@ class CustodyTracker {
   void start_attesting() { is_attesting_ = true; }
   /// Limits later attestations to the blocks of the chain up to `height`.
   void set_attested_height_max(Height height) { attested_height_max_ = height; }
+  /// Attests the chain again if `generation` has changed. Only attestations that name it count from then on.
+  void set_generation(uint64_t generation) { set_holder_generation(context_.self_index, generation); }
   /// Forgets all attestations, because they bind their epoch.
   void start_epoch();
   void update();
@@ -45,7 +47,7 @@ class CustodyTracker {
   std::vector<BlockKey> list_certified_blocks() const;
   /// Returns true if the live holders are enough to form a certificate.
   bool can_live_holders_certify() const;
-  /// Returns the attestations of `key`, verified or not, by ascending producer_index.
+  /// Returns the attestations of `key` in this holder's generation, verified or not, by ascending producer_index.
   std::vector<CustodyAttestation> list_attestations(const BlockKey& key) const;
 
  private:
@@ -59,6 +61,8 @@ class CustodyTracker {
 
   /// Returns the height above which blocks need attestations of this epoch.
   Height get_settled_height() const { return std::max(tree_.get_final_height(), context_.chain->base_header.height); }
+  uint64_t get_generation() const { return generations_[context_.self_index]; }
+  void set_holder_generation(uint32_t holder_index, uint64_t generation);
   const AttestedBlock* find_attestation(uint32_t holder_index, const BlockKey& key) const;
   bool satisfies_policy(std::span<const CustodyAttestation> attestations) const;
   /// Returns a certificate without a redundant signer, from the valid ones among `attestations`.
@@ -76,6 +80,8 @@ class CustodyTracker {
   bool is_attesting_ = false;
   /// For each holder, this one included, the unfinalized blocks of the chain that it attested last.
   std::vector<AttestedChain> attested_chains_;
+  /// For each holder, the generation that those attestations name.
+  std::vector<uint64_t> generations_;
   std::map<BlockKey, CustodyCertificate> certificates_;
 };
 

@@ -123,6 +123,8 @@ struct AttestationList {
     Signature signature;
   };
   std::vector<Entry> entries;
+  /// That all entries name. Another value than before revokes the sender's earlier attestations.
+  uint64_t generation = 0;
 };
 
 /// Answered by a HeightReport, unless the holder does not know the final height since its start.

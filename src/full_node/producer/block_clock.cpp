@@ -96,8 +96,7 @@ std::optional<uint64_t> BlockClock::choose_timestamp() {
                               get_range(0, 0));
 }
 
-std::optional<Height> BlockClock::find_acceptable_height(Height certified_height, Height inherited_height,
-                                                         bool is_leader) {
+std::optional<Height> BlockClock::find_acceptable_height(Height certified_height, bool is_leader) {
   if (!sample_clocks()) return std::nullopt;
   const TimeRange range = get_acceptable_range();
   // Each block causes an update, so a full scan in each would be quadratic in the length of a faulty leader's fork.
@@ -117,13 +116,10 @@ std::optional<Height> BlockClock::find_acceptable_height(Height certified_height
     const BlockKey key = tree_.get_key(height + 1);
     const BlockTree::Entry* entry = tree_.find_entry(key);
     const RulesVersion version = entry != nullptr ? entry->manifest.descriptor.rules_version : current_rules_version;
-    // Validators may have locked an inherited block without a LockProof, before the clocks were set back.
-    if (is_out_of_range &&
-        (height >= inherited_height ||
-         std::max({timestamp_ms, get_timestamp(height), get_timestamp(certified_height)}) <= range.latest_ms)) {
-      break;
-    }
-    if (!is_out_of_range && version == current_rules_version && timestamp_ms + stale_age_ms >= range.earliest_ms) {
+    const bool is_stale = timestamp_ms + stale_age_ms < range.earliest_ms;
+    // Holders of version 0.2.0 stored blocks before they checked the timestamps, so a stored block is no evidence.
+    if (is_out_of_range || (is_stale && version != current_rules_version)) break;
+    if (!is_stale && version == current_rules_version) {
       timely_blocks_.insert(key);
     } else if (const size_t signer_count = custody_.list_attestations(key).size(); signer_count <= faulty_count_max) {
       // The tail from before an outage needs new attestations, but a new block must not pass for a part of it.

@@ -28,10 +28,8 @@ class BlockClock {
   std::optional<uint64_t> choose_timestamp();
   /// Returns the height before the first block above `certified_height` whose timestamp is in the future, both in the
   /// past and below its parent's, or stale without evidence that the block is that old. Returns nothing until three
-  /// clocks are known. A block with earlier rules counts as stale. Up to `inherited_height`, any timestamp passes if
-  /// this holder has accepted it before, or f + 1 have attested it, and the clocks are behind that block, its parent or
-  /// the certified block.
-  std::optional<Height> find_acceptable_height(Height certified_height, Height inherited_height, bool is_leader);
+  /// clocks are known. A block with earlier rules always needs that evidence, and never passes if it is stale.
+  std::optional<Height> find_acceptable_height(Height certified_height, bool is_leader);
   /// Samples the tip. Returns true if the leader of `view` keeps ordering blocks with timestamps in the past.
   bool is_leader_backdating(View view);
   /// Returns the lowest and the highest of the holders' clocks, or nothing until three are known.

@@ -28,7 +28,10 @@ void GenerationGuard::adopt_start(const StartGeneration& operation) {
       "governance has declared generation {}: blocks above height {} may be lost, and those up to {} are kept", number,
       start.generation.lock_height, start.kept_tip.height);
   operation_ = operation;
-  file_.write_value(operation, [this, number] { synced_number_ = number; });
+  file_.write_value(operation, [this, number] {
+    synced_number_ = number;
+    context_.request_update();
+  });
   context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(operation));
   context_.request_update();
 }
@@ -54,7 +57,8 @@ GenerationGuard::KeptState GenerationGuard::get_kept_state() const {
   if (!is_pending() || tree_.is_on_chain(get_kept_tip())) return KeptState::settled;
   const auto [state, key] = tree_.find_linkage(get_kept_tip());
   if (state == Linkage::State::linked) {
-    return key.height < dependencies_.find_locked_height() ? KeptState::settled : KeptState::omitted;
+    // A lock does not suffice: a lying leader can assemble its proof from custody that precedes the loss.
+    return key.height < dependencies_.find_committed_height() ? KeptState::settled : KeptState::omitted;
   }
   return key.height <= tree_.get_final_height() ? KeptState::settled : KeptState::unlinked;
 }
@@ -69,7 +73,7 @@ Height GenerationGuard::get_kept_height() const {
   return is_pending() && tree_.is_on_chain(get_kept_tip()) ? get_kept_tip().height : 0;
 }
 
-// A custody certificate from before the loss stays valid, so a lying leader can have validators lock its block.
+// Validators that the recovery does not name keep their records, and may be locked on any block that has had custody.
 Height GenerationGuard::find_parent_height_max() const {
   return std::max(
       {get_kept_height(), dependencies_.find_locked_height(), dependencies_.custody.get_available_height()});
@@ -90,7 +94,7 @@ std::optional<Height> GenerationGuard::find_start_height() const {
 
 Height GenerationGuard::find_accepted_height() const {
   if (!is_pending()) return UINT64_MAX;
-  if (get_kept_state() != KeptState::settled) return dependencies_.find_locked_height();
+  if (get_kept_state() != KeptState::settled) return dependencies_.find_committed_height();
   const Height parent_height_max = find_parent_height_max();
   const std::optional<Height> start_height = find_start_height();
   return start_height && *start_height <= parent_height_max + 1 ? UINT64_MAX : parent_height_max;

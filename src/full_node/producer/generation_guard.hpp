@@ -10,8 +10,9 @@ namespace proofledger {
 /// generation.
 ///
 /// A holder stores the highest start that governance has signed, and sends it to the others. It is *pending* until the
-/// finalized state has that generation. Meanwhile the holder attests only the start's kept blocks, blocks that have had
-/// custody, and a chain on which the start directly follows those. spec/generation.pml models these rules.
+/// finalized state has that generation. Meanwhile the holder attests only the start's kept blocks, their descendants
+/// that have had custody, and a chain on which the start directly follows those. spec/generation.pml models these
+/// rules.
 class GenerationGuard {
  public:
   struct Dependencies {
@@ -20,7 +21,9 @@ class GenerationGuard {
     const Pipeline& pipeline;
     const CustodyTracker& custody;
     std::filesystem::path path;
-    /// Returns the height up to which consensus no longer lets a leader replace the chain.
+    /// Returns the height up to which a quorum certificate has committed the chain.
+    std::function<Height()> find_committed_height;
+    /// Returns that height, or the higher one of a block on which validators may be locked.
     std::function<Height()> find_locked_height;
   };
 
@@ -53,7 +56,7 @@ class GenerationGuard {
 
  private:
   enum class KeptState : uint8_t {
-    /// No start is pending, or its kept tip is final, on the chain, or in conflict with a locked block.
+    /// No start is pending, or its kept tip is final, on the chain, or in conflict with a committed block.
     settled,
     /// The chain could have the kept tip, and does not.
     omitted,

@@ -25,7 +25,8 @@ void Holder::start_epoch(const ChainContext& previous) {
   freshness_.start_epoch(replaced_indexes);
 }
 
-void Holder::attest_blocks(Height height_max) {
+void Holder::attest_blocks(Height height_max, uint64_t generation) {
+  custody_.set_generation(generation);
   custody_.set_attested_height_max(height_max);
   custody_.update();
   releases_.update_stored_height();

@@ -18,8 +18,8 @@ class Holder {
   void handle_joined_challenge() { is_challenge_joined_ = true; }
   /// Returns true if this holder has what its attestations promise, apart from the attested blocks.
   bool can_attest() const { return replica_.get_catch_up_height() || is_challenge_joined_; }
-  /// Attests the durable blocks of the chain up to `height_max`.
-  void attest_blocks(Height height_max);
+  /// Attests the durable blocks of the chain up to `height_max`, naming `generation`.
+  void attest_blocks(Height height_max, uint64_t generation);
   /// Passes the heights of the Replica to the reads that await a confirmation.
   void update_freshness();
   /// Fetches the missing blocks of certified forks. The chain must end with all blocks known to be final.

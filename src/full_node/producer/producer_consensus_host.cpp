@@ -70,7 +70,7 @@ void ProducerNode::on_challenge_joined() {
 
 uint64_t ProducerNode::adopt_generation_start(const StartGeneration& operation) {
   sequencer_.get_generation_guard().adopt_start(operation);
-  return sequencer_.get_generation_guard().get_durable_number();
+  return get_generation_number();
 }
 
 HolderInventory ProducerNode::collect_inventory(Height final_height) {

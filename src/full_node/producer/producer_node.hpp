@@ -42,6 +42,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   void on_challenge_joined() override;
   void on_recovery_adopted(const SignedRecovery& recovery) override { sequencer_.get_fence().adopt_recovery(recovery); }
   uint64_t adopt_generation_start(const StartGeneration& operation) override;
+  uint64_t get_generation_number() const override { return sequencer_.get_generation_guard().get_durable_number(); }
   HolderInventory collect_inventory(Height final_height) override;
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;

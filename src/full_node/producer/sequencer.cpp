@@ -70,6 +70,7 @@ Sequencer::Sequencer(const Dependencies& dependencies)
                          .pipeline = replica_.get_pipeline(),
                          .custody = custody_,
                          .path = dependencies.consensus_directory / "generation",
+                         .find_committed_height = std::bind_front(&Sequencer::find_committed_height, this),
                          .find_locked_height = std::bind_front(&Sequencer::find_locked_height, this)}),
       context_{holder_context_,   dependencies.settings,      tree_,  pool_,         writer_,      exchange_,
                custody_,          replica_.get_pipeline(),    clock_, change_guard_, delay_meter_, fence_,
@@ -108,9 +109,13 @@ std::optional<BlockKey> Sequencer::find_leader_head() const {
   return announced_heads_[view_->leader].second;
 }
 
+Height Sequencer::find_committed_height() const {
+  const bool has_base = view_ && tree_.is_on_chain(get_block_key(view_->base));
+  return std::max(tree_.get_final_height(), has_base ? view_->base.height : 0);
+}
+
 Height Sequencer::find_locked_height() const {
-  Height height = tree_.get_final_height();
-  if (view_ && tree_.is_on_chain(get_block_key(view_->base))) height = std::max(height, view_->base.height);
+  Height height = find_committed_height();
   // After a restart of all holders, only the voting records have the custody certificate of a locked block.
   for (const BlockKey& block : locked_blocks_) {
     if (tree_.is_on_chain(block)) height = std::max(height, block.height);
@@ -124,7 +129,7 @@ Height Sequencer::find_certified_height() const {
 }
 
 std::optional<Height> Sequencer::find_timely_height() {
-  return clock_.find_acceptable_height(find_certified_height(), find_inherited_tip_height(), is_leading());
+  return clock_.find_acceptable_height(find_certified_height(), is_leading());
 }
 
 Height Sequencer::find_inherited_tip_height() const {
@@ -202,7 +207,7 @@ void Sequencer::update_data() {
   const Height accepted_height =
       std::min(change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height,
                generation_guard_.find_accepted_height());
-  holder_.attest_blocks(std::min(accepted_height, timely_height.value_or(0)));
+  holder_.attest_blocks(std::min(accepted_height, timely_height.value_or(0)), generation_guard_.get_durable_number());
 }
 
 std::optional<std::string_view> Sequencer::find_leader_stall(std::optional<Height> unleased_height) {

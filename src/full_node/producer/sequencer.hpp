@@ -102,7 +102,9 @@ class Sequencer final : public SubmissionSink {
   void handle_confirmed_recovery(bool is_missed);
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
-  /// Returns the height of the highest block of the chain that is final, the view's base, or locked by validators.
+  /// Returns the height of the highest block of the chain that is final or the view's base.
+  Height find_committed_height() const;
+  /// Also considers the blocks on which validators are locked.
   Height find_locked_height() const;
   /// Returns the height up to which the chain has had custody, lies below the view's base, or is kept by a recovery.
   Height find_certified_height() const;

@@ -20,15 +20,17 @@ Status check_holder(const Membership& membership, uint32_t producer_index) {
 
 }  // namespace
 
-Hash hash_custody_claim(const ChainContext& chain, const BlockKey& block) {
-  return hash_values(HashDomain("proofledger custody"), chain.chain_id, chain.membership.epoch, block);
+Hash hash_custody_claim(const ChainContext& chain, const BlockKey& block, uint64_t generation) {
+  const Hash claim = hash_values(HashDomain("proofledger custody"), chain.chain_id, chain.membership.epoch, block);
+  // The lock proofs of version 0.2.1 have the claims of generation 0.
+  return generation == 0 ? claim : hash_values(HashDomain("proofledger generation custody"), claim, generation);
 }
 
-Status verify_custody_attestation(const ChainContext& chain, const BlockKey& block,
+Status verify_custody_attestation(const ChainContext& chain, const BlockKey& block, uint64_t generation,
                                   const CustodyAttestation& attestation) {
   PROOFLEDGER_RETURN_IF_ERROR(check_holder(chain.membership, attestation.producer_index));
   const PublicKey& key = chain.membership.producers[attestation.producer_index].identity_key;
-  if (!verify_signature(key, hash_custody_claim(chain, block).bytes, attestation.signature)) {
+  if (!verify_signature(key, hash_custody_claim(chain, block, generation).bytes, attestation.signature)) {
     return make_error("custody_signature_invalid", "custody attestation of producer {} for height {} does not verify",
                       attestation.producer_index, block.height);
   }
@@ -61,7 +63,7 @@ Status check_custody_policy(const Membership& membership, std::span<const Custod
 
 Status verify_custody_certificate(const ChainContext& chain, const CustodyCertificate& certificate) {
   PROOFLEDGER_RETURN_IF_ERROR(check_custody_policy(chain.membership, certificate.attestations));
-  const Hash digest = hash_custody_claim(chain, certificate.block);
+  const Hash digest = hash_custody_claim(chain, certificate.block, certificate.generation);
   std::vector<SignedDigest> digests;
   digests.reserve(certificate.attestations.size());
   for (const CustodyAttestation& attestation : certificate.attestations) {
@@ -70,7 +72,8 @@ Status verify_custody_certificate(const ChainContext& chain, const CustodyCertif
   }
   const std::vector<uint32_t> invalid_indexes = find_invalid_digest_signatures(digests);
   if (invalid_indexes.empty()) return {};
-  return verify_custody_attestation(chain, certificate.block, certificate.attestations[invalid_indexes.front()]);
+  return verify_custody_attestation(chain, certificate.block, certificate.generation,
+                                    certificate.attestations[invalid_indexes.front()]);
 }
 
 }  // namespace proofledger

@@ -16,12 +16,14 @@ struct CustodyCertificate {
   BlockKey block;
   /// In strictly ascending order of producer_index.
   std::vector<CustodyAttestation> attestations;
+  /// The highest generation number that each signer had synced or finalized.
+  uint64_t generation = 0;
 };
 
-/// Returns the message that holders sign. It binds the chain id and the epoch.
-Hash hash_custody_claim(const ChainContext& chain, const BlockKey& block);
+/// Returns the message that holders sign. It binds the chain id, the epoch and the generation.
+Hash hash_custody_claim(const ChainContext& chain, const BlockKey& block, uint64_t generation);
 
-Status verify_custody_attestation(const ChainContext& chain, const BlockKey& block,
+Status verify_custody_attestation(const ChainContext& chain, const BlockKey& block, uint64_t generation,
                                   const CustodyAttestation& attestation);
 
 /// Checks the signers' order, count, failure domains and archives against the policy, but not their signatures.

@@ -1,7 +1,7 @@
 #pragma once
 
-// The declaration that a recovery may have lost final blocks. Holders enforce it, and the ledger records it; no voting
-// rule reads it. See docs/operate/generations.md.
+// The declaration that a recovery may have lost final blocks. Holders enforce it, and the ledger records it.
+// Validators know only its number. See docs/operate/generations.md.
 
 #include "chain/block_header.hpp"
 #include "chain/membership_delta.hpp"

@@ -7,6 +7,8 @@
 namespace proofledger {
 namespace {
 
+constexpr uint64_t starts_generation_bit = uint64_t{1} << 63;
+
 Hash hash_survey(const ChainContext& chain, const Survey& survey) {
   return hash_values(HashDomain("proofledger survey"), chain.chain_id, survey);
 }
@@ -33,12 +35,28 @@ bool is_oversized(const ConsensusState& state) {
 
 }  // namespace
 
+void HaltRecovery::encode_to(Writer& writer) const {
+  writer.write(starts_generation ? view_floor | starts_generation_bit : view_floor);
+  writer.write(lock);
+  writer.write(process_ids);
+  writer.write(locked_block);
+}
+
+void HaltRecovery::decode_from(Reader& reader) {
+  reader.read(view_floor);
+  starts_generation = (view_floor & starts_generation_bit) != 0;
+  view_floor &= ~starts_generation_bit;
+  reader.read(lock);
+  reader.read(process_ids);
+  reader.read(locked_block);
+}
+
 Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery) {
   return hash_values(HashDomain("proofledger halt recovery"), chain_id, recovery);
 }
 
 Status validate_halt_recovery(const ChainContext& chain, const HaltRecovery& recovery) {
-  const auto& [view_floor, lock, process_ids, locked_block] = recovery;
+  const auto& [view_floor, lock, process_ids, locked_block, starts_generation] = recovery;
   if (view_floor <= lock.vote.rank.view || view_floor > view_floor_max) {
     return make_error("recovery_invalid", "view_floor is {}, expected above the lock's view {} and at most {}",
                       view_floor, lock.vote.rank.view, view_floor_max);

@@ -40,6 +40,12 @@ struct HaltRecovery {
   std::vector<Hash> process_ids;
   /// The lock's commit tip, or the highest of its ordered blocks that a lost certificate may have finalized.
   LinkedBlock locked_block;
+  /// The generation with the number `view_floor` follows, so the named validators refuse custody of earlier ones.
+  bool starts_generation = false;
+
+  /// `starts_generation` is the top bit of `view_floor`, which preserves the files and signatures of version 0.2.1.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 struct SignedRecovery {

@@ -11,7 +11,7 @@ Status verify_lock_proof(const ChainContext& chain, const LockProof& proof) {
         "lock proof has {} links from height {}, expected at most {} that end at the order tip at height {}",
         links.size(), key.height, locked_link_count_max, order_tip.height);
   }
-  return verify_custody_certificate(chain, {order_tip, proof.attestations});
+  return verify_custody_certificate(chain, {order_tip, proof.attestations, proof.generation});
 }
 
 }  // namespace proofledger

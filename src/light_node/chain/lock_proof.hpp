@@ -13,6 +13,7 @@ struct LockProof {
   LinkedBlock block;
   /// The custody certificate of that order tip.
   std::vector<CustodyAttestation> attestations;
+  uint64_t generation = 0;
 
   bool operator==(const LockProof&) const = default;
 };

@@ -19,6 +19,12 @@ class Acknowledger {
   void advance();
   BlockKey get_locked_block() const { return get_block_key(rules_.get_record().locked_block); }
   void release_lost_block(const HaltRecovery& recovery) { rules_.release_lost_block(recovery); }
+  /// Makes this holder acknowledge what the validators that `recovery` names vote for. They have neither a lock above
+  /// the recovery's, which may conflict with the kept blocks, nor can they get one from earlier custody.
+  void enter_generation(const HaltRecovery& recovery) {
+    rules_.release_lost_block(recovery);
+    rules_.require_generation(recovery.view_floor);
+  }
   /// Returns the latest ballots whose view and locked block are in the durable record.
   const std::vector<Hash>& get_digests() const { return digests_; }
   /// Returns the highest view in which this holder has acknowledged a proposal or adopted a certificate.

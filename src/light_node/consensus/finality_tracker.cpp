@@ -204,7 +204,7 @@ Status FinalityTracker::handle_response(NodeId sender, const HeaderResponse& res
   }
   if (HeaderTree::get_key(make_reference(response.headers.back())) != fetch_->key) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_header_chain(response.headers));
-  for (const BlockHeader& header : response.headers) headers_.add_header(header, false);
+  for (const BlockHeader& header : response.headers) headers_.add_header(header);
   fetch_.reset();
   failure_count_ = 0;
   advance();

@@ -83,7 +83,7 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
 // No view lies below the first, so it needs no Joins to make its base safe.
 void Follower::adopt_epoch_base() {
   const BlockHeader& base = context_.chain.base_header;
-  headers_.add_header(base, false);
+  headers_.add_header(base);
   finality_.add_certificate(*context_.epoch.base_certificate);
   if (certificates_.get_highest_rank().view > implicit_view) return;
   view_certificate_ = {
@@ -120,7 +120,7 @@ void Follower::run_maintenance() {
 }
 
 void Follower::add_header(const BlockHeader& header) {
-  headers_.add_header(header, false);
+  headers_.add_header(header);
   if (header.height <= finality_.get_target_height()) finality_.advance();
 }
 

@@ -10,6 +10,7 @@
 #include "consensus/earlier_epoch_verifier.hpp"
 #include "consensus/header_repairer.hpp"
 #include "consensus/join_tracker.hpp"
+#include "consensus/lock_claim_pool.hpp"
 #include "consensus/lock_proof_pool.hpp"
 #include "consensus/peer_guard.hpp"
 #include "consensus/proposal_pool.hpp"
@@ -97,6 +98,8 @@ class Follower {
   TimePoint get_finality_time() const { return certificates_.get_finality_time(); }
   const HeaderRepairer& get_header_repairer() const { return header_repairer_; }
   const ProposalPool::Entries& get_proposals() const { return proposals_.get_entries(); }
+  LockClaimPool& get_lock_claims() { return lock_claims_; }
+  const LockClaimPool& get_lock_claims() const { return lock_claims_; }
   const LockProofPool& get_lock_proofs() const { return lock_proofs_; }
   /// Adds the current lock proofs of the node's `initial_record` and latest `record` to the pool, once finality stalls.
   void offer_lock_proofs(const std::optional<VotingRecord>& initial_record, const VotingRecord& record);
@@ -132,6 +135,7 @@ class Follower {
   Status handle_join_request(NodeId peer, JoinRequest request);
   Status handle_join_refusal(NodeId peer, const JoinRefusal& refusal);
   Status handle_lock_report(NodeId peer, const LockReport& report);
+  Status handle_lock_claim(NodeId peer, const LockClaim& claim);
   Status handle_lock_proof(NodeId peer, const LockProof& proof);
   Status handle_view_report(NodeId peer, const ViewReport& report);
   Status handle_view_certificate(NodeId peer, const ViewCertificate& certificate);
@@ -167,6 +171,7 @@ class Follower {
   ChallengeRouter challenge_router_;
   RestartTracker restart_{context_, challenge_router_};
   CertificateTracker certificates_{context_};
+  LockClaimPool lock_claims_{context_, certificates_};
   LockProofPool lock_proofs_{context_, certificates_};
   CertificateForwarder forwarder_{context_};
   JoinTracker joins_{context_, certificates_, aggregator_};

@@ -105,6 +105,7 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
             if (is_downstream && peer.role == NodeRole::validator) lock_proofs_.request_forwarding();
             return is_downstream || is_upstream ? handle_lock_proof(peer, proof) : Status();
           },
+          [&](LockClaim& claim) { return is_downstream || is_upstream ? handle_lock_claim(peer, claim) : Status(); },
           [&](ViewReport& report) { return is_downstream ? handle_view_report(peer, report) : Status(); },
           [&](ChallengeReport& report) {
             if (is_downstream) challenge_router_.add_report(peer, report);
@@ -224,13 +225,20 @@ Status Follower::handle_lock_report(NodeId peer, const LockReport& report) {
   return {};
 }
 
+Status Follower::handle_lock_claim(NodeId peer, const LockClaim& claim) {
+  if (lock_claims_.is_new(claim) && guard_.try_admit(peer)) PROOFLEDGER_RETURN_IF_ERROR(lock_claims_.add_claim(claim));
+  // Producers are upstreams of each other, so they repeat only what a validator has repeated.
+  if (peer.role == NodeRole::validator) lock_claims_.forward_claim(claim.validator_index);
+  return {};
+}
+
 Status Follower::handle_lock_proof(NodeId peer, const LockProof& proof) {
   if (!lock_proofs_.is_new(proof) || !guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_lock_proof(context_.chain, proof));
   verify_certificate(proof.justify, [this, peer, proof](const QuorumCertificate* verified) {
     if (verified == nullptr) return guard_.ban_peer(peer);
     adopt_certificate(*verified);
-    lock_proofs_.add_proof({*verified, proof.block, proof.attestations});
+    lock_proofs_.add_proof({*verified, proof.block, proof.attestations, proof.generation});
   });
   return {};
 }

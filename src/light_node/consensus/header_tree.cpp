@@ -12,12 +12,13 @@ constexpr size_t custody_block_count_max = 8 * pipeline_depth;
 
 HeaderTree::HeaderTree(const HeaderStore& store) : store_(store), final_header_(store.get_last_header()) {}
 
-void HeaderTree::add_header(const BlockHeader& header, bool is_verified) {
+void HeaderTree::add_entry(const Entry& added) {
+  const auto& [header, custody_generation] = added;
   if (header.height <= final_header_.height) return;
   // A lying leader could aim any finer eviction policy at the honest chain. What is needed is fetched again.
   if (cache_.size() >= cached_header_count_max) cache_.clear();
   Entry& entry = cache_.try_emplace({header.height, hash_header(header)}, Entry{header}).first->second;
-  entry.is_verified = entry.is_verified || is_verified;
+  entry.custody_generation = std::max(entry.custody_generation, custody_generation);
 }
 
 void HeaderTree::add_custody(const CustodyCertificate& certificate) {
@@ -31,7 +32,7 @@ const CustodyCertificate* HeaderTree::find_custody(const BlockKey& block) const 
 }
 
 void HeaderTree::copy_headers(const HeaderTree& previous) {
-  for (const auto& [key, entry] : previous.cache_) add_header(entry.header, false);
+  for (const auto& [key, entry] : previous.cache_) add_header(entry.header);
 }
 
 void HeaderTree::set_final_header(const BlockHeader& header) {
@@ -82,7 +83,8 @@ bool HeaderTree::is_ancestor(const BlockReference& ancestor, const BlockReferenc
   return link == get_key(ancestor) || (is_final(link) && is_final(get_key(ancestor)));
 }
 
-bool HeaderTree::is_range_verified(const BlockReference& ancestor, const BlockReference& tip) const {
+bool HeaderTree::is_range_verified(const BlockReference& ancestor, const BlockReference& tip,
+                                   uint64_t generation_min) const {
   if (tip == ancestor) return true;
   // The vote also signs the tip's ordering id, which must be the one that the proof and the custody certificate bind.
   const std::optional<BlockHeader> tip_header = find_header(get_key(tip));
@@ -90,7 +92,7 @@ bool HeaderTree::is_range_verified(const BlockReference& ancestor, const BlockRe
   // Blocks that became final meanwhile have left the cache; a quorum has verified them.
   for (Key key = get_key(tip); key.height > std::max(ancestor.height, final_header_.height);) {
     const Entry& entry = cache_.at(key);
-    if (!entry.is_verified) return false;
+    if (!entry.custody_generation || *entry.custody_generation < generation_min) return false;
     key = get_parent_key(entry.header);
   }
   return true;

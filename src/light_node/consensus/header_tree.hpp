@@ -25,8 +25,11 @@ class HeaderTree : public ChainEvidence {
   static Key get_key(const BlockReference& block) { return {block.height, block.header_hash}; }
   static Key get_parent_key(const BlockHeader& header) { return {header.height - 1, header.parent_hash}; }
 
-  /// `is_verified` says that a valid proof leads from its parent to `header`, and that its data is in custody.
-  void add_header(const BlockHeader& header, bool is_verified);
+  void add_header(const BlockHeader& header) { add_entry({header}); }
+  /// A valid proof leads from its parent to `header`, and a custody certificate of `custody_generation` covers it.
+  void add_verified_header(const BlockHeader& header, uint64_t custody_generation) {
+    add_entry({header, custody_generation});
+  }
   /// Notes a verified custody certificate. Only the latest few are kept.
   void add_custody(const CustodyCertificate& certificate);
   /// Adds the cached headers of the previous epoch's tree, as unverified.
@@ -45,15 +48,18 @@ class HeaderTree : public ChainEvidence {
   Key find_oldest_link(Key tip, Height height_min) const;
 
   bool is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const override;
-  bool is_range_verified(const BlockReference& ancestor, const BlockReference& tip) const override;
+  bool is_range_verified(const BlockReference& ancestor, const BlockReference& tip,
+                         uint64_t generation_min) const override;
   const CustodyCertificate* find_custody(const BlockKey& block) const override;
 
  private:
   struct Entry {
     BlockHeader header;
-    bool is_verified = false;
+    /// The highest argument of add_verified_header().
+    std::optional<uint64_t> custody_generation;
   };
 
+  void add_entry(const Entry& added);
   bool has_ancestor(const BlockReference& tip, const BlockKey& ancestor) const;
   bool is_final(const Key& key) const;
 

@@ -50,6 +50,11 @@ Hash hash_join_request(const Hash& chain_id, const JoinRequest& request) {
                      request.endorsements);
 }
 
+Hash hash_lock_claim(const ChainContext& chain, const LockClaim& claim) {
+  return hash_values(HashDomain("proofledger lock claim"), chain.chain_id, chain.membership.epoch, claim.highest_rank,
+                     claim.validator_index, claim.block);
+}
+
 Hash hash_heartbeat(const ChainContext& chain, const Heartbeat& heartbeat) {
   return hash_values(heartbeat_domain, chain.chain_id, chain.membership.epoch, heartbeat);
 }

@@ -87,6 +87,15 @@ struct LockReport {
   QuorumCertificate lock;
 };
 
+/// From a validator whose lock has no LockProof, and is not released by the certificate of `highest_rank`.
+struct LockClaim {
+  Rank highest_rank;
+  uint32_t validator_index = 0;
+  LinkedBlock block;
+  /// By the validator's identity key, over hash_lock_claim().
+  Signature signature;
+};
+
 /// From a validator that has joined a view which never started, and so refuses the proposals of the running one. The
 /// requests of that Join prove that an honest candidate has asked for the lowest view among them.
 struct ViewReport {
@@ -214,7 +223,7 @@ using ConsensusMessage =
     std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal, ViewCertificate,
                  SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport, ChallengePaths, HeaderRequest,
                  HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, RoundTripReport,
-                 LockReport, ViewReport, Acknowledgement, LockProof>;
+                 LockReport, ViewReport, Acknowledgement, LockProof, LockClaim>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);
@@ -235,6 +244,7 @@ Hash hash_join(const Hash& chain_id, const Join& join);
 /// Covers every field but the signature.
 Hash hash_join_request(const Hash& chain_id, const JoinRequest& request);
 Hash hash_heartbeat(const ChainContext& chain, const Heartbeat& heartbeat);
+Hash hash_lock_claim(const ChainContext& chain, const LockClaim& claim);
 
 /// Checks that the leader of `view` signed `digest`.
 Status verify_leader_signature(const ChainContext& chain, View view, const Hash& digest, const Signature& signature);

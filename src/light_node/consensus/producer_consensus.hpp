@@ -45,7 +45,7 @@ class ConsensusHost {
   /// certificate unless it commits those blocks. A tip may be withheld or unprovable; a locked block is neither. The
   /// list is empty from the view's first certificate on.
   virtual void set_inherited_tips(std::vector<BlockKey> tips) = 0;
-  /// Validators may be locked on `blocks`, and a verified LockProof or quorum certificate shows that each has had
+  /// Validators may be locked on `blocks`, and a LockProof, LockClaims or a quorum certificate show that each has had
   /// custody. Holds until the next call or epoch.
   virtual void set_locked_blocks(std::vector<BlockKey> blocks) = 0;
   /// Returns true while a new leader is about to know which blocks it can propose. That lasts a bounded time.
@@ -59,6 +59,8 @@ class ConsensusHost {
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
   /// See ConsensusEngine.
   virtual uint64_t adopt_generation_start(const StartGeneration& /*operation*/) { return 0; }
+  /// Returns the highest generation number that the holder has synced or finalized.
+  virtual uint64_t get_generation_number() const { return 0; }
   /// Returns all of a report's inventory but its certificate and timestamp.
   virtual HolderInventory collect_inventory(Height /*final_height*/) { return {}; }
   /// `proof` continues the previous one, and is already readable from the HeaderStore.

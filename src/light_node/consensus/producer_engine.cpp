@@ -114,6 +114,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     recovery_rank_ = recovery.lock.vote.rank;
     recovery_block_ = recovery.locked_block.key;
     release_lock_if_lost(recovery);
+    if (recovery.starts_generation && !recovery.process_ids.empty()) lossy_recovery_ = recovery;
     follower_.restore_state(recovery.view_floor, recovery.lock);
     schedule_update(0ms);
   }
@@ -150,6 +151,13 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
           if (is_intact || acknowledger_.get_locked_block() != locked_block) return;
           acknowledger_.release_lost_block(recovery);
         });
+  }
+
+  // Without the start, the recovery may be that of a copy of the cluster, whose generation never begins here.
+  void enter_recovered_generation() {
+    if (!lossy_recovery_ || host_.get_generation_number() < lossy_recovery_->view_floor) return;
+    acknowledger_.enter_generation(*lossy_recovery_);
+    lossy_recovery_.reset();
   }
 
   void add_stake_status(NodeStatus& status) const {
@@ -360,6 +368,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     needs_update_ = true;
     if (std::exchange(is_updating_, true)) return;
     while (std::exchange(needs_update_, false)) {
+      enter_recovered_generation();
       acknowledger_.advance();
       update_view();
       report_to_host();
@@ -459,6 +468,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
 
   std::vector<BlockKey> list_locked_blocks() const {
     std::vector<BlockKey> blocks = follower_.get_lock_proofs().list_blocks();
+    std::ranges::copy(follower_.get_lock_claims().list_blocks(), std::back_inserter(blocks));
     // A lock on the commit tip of its justify has no LockProof, and a faulty leader's next round can commit less.
     if (const auto& previous = follower_.get_previous_certificate();
         previous &&
@@ -565,6 +575,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   /// The rank of its lock, and its locked block.
   Rank recovery_rank_;
   BlockKey recovery_block_;
+  /// One that names validators and starts a generation, until the acknowledger has applied it.
+  std::optional<HaltRecovery> lossy_recovery_;
   View entered_view_ = 0;
   /// The view that was entered before entered_view_.
   View previous_view_ = 0;

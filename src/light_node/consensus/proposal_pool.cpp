@@ -33,7 +33,7 @@ void ProposalPool::add_entry(const std::shared_ptr<Entry>& entry) {
     entry->stage = Stage::extension_verified;
     return;
   }
-  for (const BlockHeader& header : extension->headers) dependencies_.headers.add_header(header, false);
+  for (const BlockHeader& header : extension->headers) dependencies_.headers.add_header(header);
 }
 
 void ProposalPool::reject_entry(Entry& entry, const Error& error) {
@@ -72,7 +72,8 @@ void ProposalPool::verify_entry_extension(const std::shared_ptr<Entry>& entry) {
           reject_entry(*entry, status.error());
           return;
         }
-        for (const BlockHeader& header : extension.headers) dependencies_.headers.add_header(header, true);
+        for (const BlockHeader& header : extension.headers)
+          dependencies_.headers.add_verified_header(header, extension.custody.generation);
         dependencies_.headers.add_custody(extension.custody);
         if (entry->stage != Stage::rejected) entry->stage = Stage::extension_verified;
         dependencies_.on_job_finished();
@@ -81,7 +82,7 @@ void ProposalPool::verify_entry_extension(const std::shared_ptr<Entry>& entry) {
 
 void ProposalPool::link_entry(Entry& entry) {
   const Vote& vote = entry.vote;
-  const Status status = check_evidence(vote, entry.justify->vote, dependencies_.headers);
+  const Status status = check_evidence(vote, entry.justify->vote, dependencies_.headers, /*generation_min=*/0);
   if (status) {
     entry.stage = Stage::verified;
     return;

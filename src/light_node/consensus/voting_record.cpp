@@ -51,16 +51,27 @@ struct Sector {
   SectorData data{};
 };
 
+/// A LockProof without its generation, which follows at the end of the payload.
+struct StoredLockProof {
+  QuorumCertificate justify;
+  LinkedBlock block;
+  std::vector<CustodyAttestation> attestations;
+};
+
 struct Payload {
   Hash chain_id;
   PublicKey identity_key;
+  /// Its lock_proof is not encoded.
   VotingRecord record;
   /// Nothing in unmarked_format_version.
   std::optional<InodeIdentity> marker_identity;
-  // In records of version 0.2.0, the zero padding reads as empty values of the remaining fields.
+  // In records of earlier versions, the zero padding reads as empty values of the remaining fields.
   std::vector<ViewRequest> view_requests;
-  /// Set instead of record.lock_proof if that is in the overflow area.
+  /// Its justify is zero if it equals record.lock.
+  std::optional<StoredLockProof> lock_proof;
+  /// Set instead of lock_proof if that is in the overflow area.
   std::optional<Hash> overflow_checksum;
+  uint64_t lock_proof_generation = 0;
 };
 
 /// Calls `visit_field` for each field that `version` stores, in the order of the file.
@@ -71,7 +82,8 @@ void visit_payload(auto& payload, uint32_t version, const auto& visit_field) {
                record.last_vote_rank, record.last_vote_tip);
   if (version == unmarked_format_version) return;
   visit_fields(record.locked_block, record.locked_rank, record.locked_links, payload.marker_identity,
-               payload.view_requests, record.lock_proof, payload.overflow_checksum);
+               payload.view_requests, payload.lock_proof, payload.overflow_checksum, payload.lock_proof_generation,
+               record.custody_generation_min);
 }
 
 struct EncodedPayload {
@@ -121,7 +133,10 @@ Result<Slot> decode_slot(ByteSpan bytes, const std::string& path) {
 }
 
 std::optional<Payload> decode_payload(const Slot& slot) {
-  Reader reader(*slot.data);
+  // A record of an earlier version may fill its slot.
+  Bytes data = *slot.data;
+  data.resize(data.size() + fixed_size_max);
+  Reader reader(data);
   Payload payload;
   visit_payload(payload, slot.data_format_version, [&](auto& field) { reader.read(field); });
   VotingRecord& record = payload.record;
@@ -129,7 +144,8 @@ std::optional<Payload> decode_payload(const Slot& slot) {
     record.locked_block = record.lock.vote.tip;
     record.locked_rank = record.lock.vote.rank;
   }
-  if (record.lock_proof && record.lock_proof->justify == QuorumCertificate{}) record.lock_proof->justify = record.lock;
+  if (payload.lock_proof && payload.lock_proof->justify == QuorumCertificate{})
+    payload.lock_proof->justify = record.lock;
   return reader.has_failed() ? std::nullopt : std::optional(std::move(payload));
 }
 
@@ -141,8 +157,12 @@ EncodedPayload encode_payload(Payload payload) {
     return std::move(writer).take_bytes();
   };
   // The links and the view requests have no overflow area, so they get the space first.
-  const std::optional<LockProof> proof = std::exchange(payload.record.lock_proof, std::nullopt);
-  if (proof) payload.overflow_checksum = hash_values(checksum_domain, *proof);
+  std::optional<StoredLockProof> proof;
+  if (const std::optional<LockProof>& original = payload.record.lock_proof) {
+    proof = {original->justify, original->block, original->attestations};
+    payload.lock_proof_generation = original->generation;
+    payload.overflow_checksum = hash_values(checksum_domain, *proof);
+  }
   if (encode_fields(payload).size() > size_max) payload.view_requests.clear();
   if (encode_fields(payload).size() > size_max) payload.record.locked_links.clear();
   EncodedPayload encoded{.data = encode_fields(payload)};
@@ -150,8 +170,8 @@ EncodedPayload encode_payload(Payload payload) {
                      size_max);
   if (proof) {
     payload.overflow_checksum.reset();
-    payload.record.lock_proof = proof;
-    if (proof->justify == payload.record.lock) payload.record.lock_proof->justify = {};
+    payload.lock_proof = proof;
+    if (proof->justify == payload.record.lock) payload.lock_proof->justify = {};
     if (Bytes data = encode_fields(payload); data.size() <= size_max) {
       encoded.data = std::move(data);
     } else {
@@ -167,7 +187,7 @@ size_t get_overflow_offset(size_t slot_index) {
 }
 
 /// Returns nothing if the area is damaged. The record is safe without its proof, and other signers have one too.
-std::optional<LockProof> read_overflow(const File& file, size_t slot_index, const Hash& checksum) {
+std::optional<StoredLockProof> read_overflow(const File& file, size_t slot_index, const Hash& checksum) {
   Bytes bytes(overflow_size);
   try {
     file.read_at(get_overflow_offset(slot_index), bytes);
@@ -175,7 +195,7 @@ std::optional<LockProof> read_overflow(const File& file, size_t slot_index, cons
     return std::nullopt;
   }
   Reader reader(bytes);
-  auto proof = reader.read<LockProof>();
+  auto proof = reader.read<StoredLockProof>();
   if (reader.has_failed() || hash_values(checksum_domain, proof) != checksum) return std::nullopt;
   return proof;
 }
@@ -264,7 +284,10 @@ Status VotingRecordFile::load_record() {
     }
     if (!is_newest(slots[index], slots[1 - index])) continue;
     if (const auto& checksum = payload->overflow_checksum)
-      payload->record.lock_proof = read_overflow(*file_, index, *checksum);
+      payload->lock_proof = read_overflow(*file_, index, *checksum);
+    if (const auto& proof = payload->lock_proof) {
+      payload->record.lock_proof = {proof->justify, proof->block, proof->attestations, payload->lock_proof_generation};
+    }
     if (slots[index].get_sequence() < marker_.get_sequence() ||
         (payload->marker_identity && payload->marker_identity != marker_.get_identity())) {
       restored_record_ = std::move(payload->record);

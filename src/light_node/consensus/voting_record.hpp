@@ -27,6 +27,8 @@ struct VotingRecord {
   std::vector<BlockLink> locked_links;
   /// Of the last vote that locked a block above the commit tip of its justify. Records of version 0.2.0 have none.
   std::optional<LockProof> lock_proof;
+  /// The number of the last generation whose recovery has replaced voting records. It outlives the epoch.
+  uint64_t custody_generation_min = 0;
 
   /// The other fields describe this epoch.
   Epoch get_epoch() const { return lock.vote.epoch; }

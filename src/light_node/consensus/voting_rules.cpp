@@ -14,10 +14,13 @@ Status check_extends_justify(const Vote& vote, const Vote& justify, const ChainE
 }
 
 // The justify's own range was verified by the honest validators of its quorum.
-Status check_proof_and_custody(const Vote& vote, const Vote& justify, const ChainEvidence& evidence) {
-  if (evidence.is_range_verified(get_commit_tip(justify), vote.justify_tip)) return {};
-  return make_error("range_unverified", "blocks after height {} up to {} lack a verified proof or custody certificate",
-                    get_commit_tip(justify).height, vote.justify_tip.height);
+Status check_proof_and_custody(const Vote& vote, const Vote& justify, const ChainEvidence& evidence,
+                               uint64_t generation_min) {
+  if (evidence.is_range_verified(get_commit_tip(justify), vote.justify_tip, generation_min)) return {};
+  return make_error(
+      "range_unverified",
+      "blocks after height {} up to {} lack a verified proof, or a custody certificate of at least generation {}",
+      get_commit_tip(justify).height, vote.justify_tip.height, generation_min);
 }
 
 bool locks_new_block(const Vote& vote, const Vote& justify) {
@@ -38,15 +41,16 @@ bool contains_block(std::span<const BlockKey> keys, const BlockReference& block)
 /// `proposal` must lock a new block, and have passed check_order().
 LockProof make_lock_proof(const Proposal& proposal, const QuorumCertificate& justify,
                           const CustodyCertificate& custody) {
-  LockProof proof{justify, {get_block_key(proposal.commit_tip), proposal.links}, custody.attestations};
+  LockProof proof{
+      justify, {get_block_key(proposal.commit_tip), proposal.links}, custody.attestations, custody.generation};
   proof.block.links.resize(std::min<size_t>(proposal.links.size(), custody.block.height - proposal.commit_tip.height));
   return proof;
 }
 
 }  // namespace
 
-Status check_evidence(const Vote& vote, const Vote& justify, const ChainEvidence& evidence) {
-  PROOFLEDGER_RETURN_IF_ERROR(check_proof_and_custody(vote, justify, evidence));
+Status check_evidence(const Vote& vote, const Vote& justify, const ChainEvidence& evidence, uint64_t generation_min) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_proof_and_custody(vote, justify, evidence, generation_min));
   return check_order_tip_custody(vote, justify, evidence);
 }
 
@@ -79,7 +83,8 @@ VotingRules::VotingRules(std::optional<VotingRecord> record, const QuorumCertifi
       is_record_unused_(record && record->get_epoch() == 0 && record->view == 0),
       record_(record && record->get_epoch() == genesis_certificate.vote.epoch
                   ? std::move(*record)
-                  : VotingRecord{.lock = genesis_certificate}) {}
+                  : VotingRecord{.lock = genesis_certificate,
+                                 .custody_generation_min = record ? record->custody_generation_min : 0}) {}
 
 Status VotingRules::accept_vote(const Vote& vote, const Proposal& proposal, const QuorumCertificate& justify,
                                 const Join& view_join, const ChainEvidence& evidence) {
@@ -93,7 +98,7 @@ Status VotingRules::accept_vote(const Vote& vote, const Proposal& proposal, cons
   PROOFLEDGER_RETURN_IF_ERROR(check_extends_justify(vote, justify.vote, evidence));
   PROOFLEDGER_RETURN_IF_ERROR(check_extends_lock(vote, evidence));
   PROOFLEDGER_RETURN_IF_ERROR(check_extends_last_vote(vote, list_ordered_keys(proposal), evidence));
-  PROOFLEDGER_RETURN_IF_ERROR(check_evidence(vote, justify.vote, evidence));
+  PROOFLEDGER_RETURN_IF_ERROR(check_evidence(vote, justify.vote, evidence, record_.custody_generation_min));
   raise_view(vote.rank.view);
   raise_lock(justify);
   if (vote.justify_rank.view == vote.rank.view) lock_block(vote.justify_tip, vote.rank, proposal.links);
@@ -160,11 +165,16 @@ bool VotingRules::rejoin_by_recovery(const HaltRecovery& recovery, const std::op
     lock_block(key.height == commit_tip.height ? commit_tip : BlockReference{key.height, {}, key.ordering_id},
                {lock.rank.view, lock.rank.round + pipeline_depth}, links);
   }
+  if (recovery.starts_generation) require_generation(recovery.view_floor);
   raise_view(recovery.view_floor);
   raise_lock(recovery.lock);
   has_record_ = true;
   is_abstaining_ = false;
   return true;
+}
+
+void VotingRules::require_generation(uint64_t number) {
+  record_.custody_generation_min = std::max(record_.custody_generation_min, number);
 }
 
 bool VotingRules::adopt_lock_proof(const LockProof& proof) {

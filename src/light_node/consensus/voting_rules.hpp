@@ -30,8 +30,10 @@ class ChainEvidence {
   /// Returns true only if `tip` is known to be `ancestor` or a descendant of it. Without a header hash,
   /// `ancestor` stands for any header of its ordering id.
   virtual bool is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const = 0;
-  /// Returns true only if proof and custody are verified for every block after `ancestor` up to `tip`.
-  virtual bool is_range_verified(const BlockReference& ancestor, const BlockReference& tip) const = 0;
+  /// Returns true only if proof and custody are verified for every block after `ancestor` up to `tip`, and the custody
+  /// is of `generation_min` or a later generation.
+  virtual bool is_range_verified(const BlockReference& ancestor, const BlockReference& tip,
+                                 uint64_t generation_min) const = 0;
   /// Returns a verified custody certificate for `block`, or null.
   virtual const CustodyCertificate* find_custody(const BlockKey& block) const = 0;
 };
@@ -71,8 +73,10 @@ class VotingRules {
   bool rejoin_by_recovery(const HaltRecovery& recovery, const std::optional<VotingRecord>& restored_record = {});
   /// Stores the verified `proof` if it covers the locked block, and the record's does not. Returns true if it did.
   bool adopt_lock_proof(const LockProof& proof);
-  /// For a holder that lacks its locked block. Gives it up if it is above the lock of the verified `recovery`, unless
-  /// the recovery is older than the record.
+  /// Refuses the custody of earlier generations than `number` from now on.
+  void require_generation(uint64_t number);
+  /// For a holder whose locked block is lost or declared lost. Gives it up if it is above the lock of the verified
+  /// `recovery`, unless the recovery is older than the record.
   void release_lost_block(const HaltRecovery& recovery);
 
   bool has_record() const { return has_record_; }
@@ -117,7 +121,7 @@ Status check_justify_is_recent(const Vote& vote, const Join& view_join);
 /// justify from this view, unless the proposal skips a round and commits nothing, which is how a leader drops blocks.
 Status check_order(const Proposal& proposal);
 
-/// Proof and custody are verified for all that `vote` commits beyond its `justify`.
-Status check_evidence(const Vote& vote, const Vote& justify, const ChainEvidence& evidence);
+/// Proof and custody of at least `generation_min` are verified for all that `vote` commits beyond its `justify`.
+Status check_evidence(const Vote& vote, const Vote& justify, const ChainEvidence& evidence, uint64_t generation_min);
 
 }  // namespace proofledger

@@ -23,6 +23,7 @@ constexpr Duration view_report_interval = 1s;
 Voter::Voter(Dependencies dependencies, const KeySeed& key_seed, VotingRecordFile& record_file)
     : dependencies_(std::move(dependencies)),
       voting_key_(key_seed),
+      identity_key_(key_seed),
       record_file_(record_file),
       rules_(record_file.get_newest_record(), make_genesis_certificate(dependencies_.context.chain)),
       is_genesis_member_(std::ranges::count(dependencies_.context.chain.genesis.membership.validators,
@@ -38,6 +39,9 @@ Voter::Voter(Dependencies dependencies, const KeySeed& key_seed, VotingRecordFil
 
 void Voter::advance() {
   dependencies_.follower.offer_lock_proofs(record_file_.get_initial_record(), rules_.get_record());
+  if (const auto& record = record_file_.get_initial_record()) {
+    dependencies_.follower.get_lock_claims().offer_claim(*record, identity_key_);
+  }
   apply_restart_rules();
   if (adopt_lock_proof()) write_and_sign(std::nullopt);
   consider_proposals();

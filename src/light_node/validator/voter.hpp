@@ -55,6 +55,7 @@ class Voter {
 
   Dependencies dependencies_;
   BlsSigningKey voting_key_;
+  const SigningKey identity_key_;
   VotingRecordFile& record_file_;
   VotingRules rules_;
   bool is_genesis_member_;

@@ -60,6 +60,9 @@ Status verify_generation(const RecoveryDraft& draft) {
     return make_error("recovery_invalid", "generation is {}, and the reports give {}", start ? "set" : "missing",
                       *expected ? "another" : "none");
   }
+  if (draft.get_recovery().starts_generation != start.has_value()) {
+    return make_error("recovery_invalid", "starts_generation is {}, expected {}", !start, start.has_value());
+  }
   if (!start) return {};
   return verify_partial_signatures(draft.chain->membership, hash_governance_claim(draft.chain->chain_id, *start),
                                    draft.generation->signatures);
@@ -154,6 +157,7 @@ Result<RecoveryDraft> draft_recovery(const EpochSource& epochs, SurveySubject su
   const auto start = derive_generation_start(draft.get_reported(), choices);
   PROOFLEDGER_RETURN_IF_ERROR(start);
   if (*start) draft.generation = StartGeneration{.start = **start};
+  draft.signed_recovery.recovery.starts_generation = start->has_value();
   return verify_draft(std::move(draft));
 }
 

@@ -19,7 +19,7 @@ MUTATIONS = [
              " || list_linked_keys(key, links).back() != order_tip", "",
              [Test("validator_tests", "LockProofTest.LinksMustEndAtTheOrderTip")]),
     Mutation("lock_proof_signatures", "src/light_node/chain/lock_proof.cpp",
-             "verify_custody_certificate(chain, {order_tip, proof.attestations})",
+             "verify_custody_certificate(chain, {order_tip, proof.attestations, proof.generation})",
              "check_custody_policy(chain.membership, proof.attestations)",
              [Test("validator_tests", "LockProofTest.AttestationsMustCertifyTheOrderTip")]),
     Mutation("quorum-threshold", "src/light_node/chain/chain_context.cpp", "is_stake_quorum(stake, total_stake)",

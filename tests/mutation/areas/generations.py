@@ -4,6 +4,7 @@ GUARD = "src/full_node/producer/generation_guard.cpp"
 RULES = "src/state_machine/ledger/generation_rules.cpp"
 DRAFT = "src/tools/governance/recovery_generation.cpp"
 LYING_LEADER = make_scenario("GenerationScenarioTest.LyingLeaderNeitherPaysBeforeTheGenerationNorDropsKeptBlocks")
+OLD_CUSTODY = make_scenario("GenerationScenarioTest.CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks")
 VALID_START = Test("ledger_tests", "GenerationTest.StartNeedsGovernanceAHigherNumberAndABlockOfItsOwn")
 
 MUTATIONS = [
@@ -11,6 +12,12 @@ MUTATIONS = [
              [make_scenario("GenerationScenarioTest.LyingLeaderDoesNotPayBeforeTheGeneration")]),
     Mutation("generation-ignores-kept-blocks", GUARD, "if (!is_pending() || tree_.is_on_chain(get_kept_tip()))",
              "if (operation_ || !is_pending())", [LYING_LEADER]),
+    Mutation("generation-accepts-earlier-custody", "src/light_node/consensus/voting_rules.cpp",
+             "evidence, record_.custody_generation_min)", "evidence, 0)", [OLD_CUSTODY]),
+    Mutation("generation-prefers-a-lock-proof", GUARD, "key.height < dependencies_.find_committed_height()",
+             "key.height < dependencies_.find_locked_height()", [OLD_CUSTODY]),
+    Mutation("generation-keeps-a-conflicting-lock", "src/light_node/consensus/producer_engine.cpp",
+             "acknowledger_.enter_generation(*lossy_recovery_);", "", [OLD_CUSTODY]),
     Mutation("generation-forgotten-at-a-start", GUARD, "operation_(file_.read_value())", "operation_(std::nullopt)",
              [make_scenario("GenerationScenarioTest.PowerLossOfAllHoldersAfterTheRecoveryKeepsTheInterval")]),
     Mutation("generation-not-sent-on-connect", "src/full_node/producer/sequencer.cpp",

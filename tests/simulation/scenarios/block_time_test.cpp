@@ -167,8 +167,7 @@ TEST_F(ForgedTimeTest, UpgradeAdmitsNoForgedBlockThatAnEarlierVersionStored) {
     holder->restore_disk(disk);
   }
   for (ClusterMember& member : cluster.get_members()) member.restart();
-  const size_t misdated_count = count_misdated_blocks();
-  expect_known_failure("a block that version 0.2.0 stored counts as accepted", [&] { EXPECT_EQ(misdated_count, 0); });
+  EXPECT_EQ(count_misdated_blocks(), 0);
 }
 
 using StaleTailTest = LoadedClusterTest;
@@ -409,23 +408,23 @@ TEST_P(RelayedLockTest, LockWithoutAProofOnOneHolderNeedsNoOperator) {
   restart_after_outage(0);
   const Height height = cluster.get_finalized_height();
   cluster.run_for(30s);
-  const bool is_halted = cluster.get_finalized_height() == height;
-  EXPECT_EQ(get_validator(0).get_number("awaits_locked_block"), is_halted ? 1 : 0);
-  expect_known_failure("a stale block with a lock but no lock proof needs f + 1 holders",
-                       [&] { EXPECT_FALSE(is_halted); });
+  EXPECT_GT(cluster.get_finalized_height(), height);
+  EXPECT_EQ(get_validator(0).get_number("awaits_locked_block"), 0);
 }
 
-TEST_P(RelayedLockTest, LockWithoutAProofNeedsTheBlockOnAThirdOfTheHolders) {
+TEST_P(RelayedLockTest, LockWithoutAProofNeedsTheClaimsOfAThirdOfTheStake) {
+  // Validators 0 to 2 miss the proposal. Of the four that lock its block, only the relays return at first.
+  cluster.schedule_after_message(is_consensus_message<SignedProposal>, [&] {
+    for (uint32_t index = 0; index < 3; ++index) get_validator(index).host.crash();
+  });
   restart_after_outage(0);
-  expect_finality_halt(30s);
-  const DiskBackup disk = cluster.get_member(make_producer_id(0)).back_up_disk();
-  for (uint32_t index = 1; index <= (GetParam() - 1) / 3; ++index) {
-    DiskBackup copy = disk;
-    std::erase_if(copy.image.files, std::not_fn(is_block_file));
-    ClusterMember& holder = cluster.get_member(make_producer_id(index));
-    holder.restore_disk(copy);
-    holder.restart();
-  }
+  for (const uint32_t index : {3U, 4U}) get_validator(index).host.crash();
+  const Height height = cluster.get_finalized_height();
+  cluster.run_for(30s);
+  const bool is_halted = cluster.get_finalized_height() == height;
+  EXPECT_EQ(get_validator(5).get_number("awaits_locked_block"), is_halted ? 1 : 0);
+  expect_known_failure("claims of under a third of the stake may be lies", [&] { EXPECT_FALSE(is_halted); });
+  get_validator(3).restart();
   wait_for_progress(200s);
 }
 
@@ -443,9 +442,8 @@ TEST_P(UnprovenRemovalTest, LockWithoutAProofOnARemovalNeedsNoOperator) {
   ASSERT_EQ(cluster.get_final_epoch(), 0);
   for (ClusterMember& member : cluster.get_members()) member.restart();
   cluster.run_for(30s);
-  const bool is_halted = cluster.get_final_epoch() == 0;
-  EXPECT_EQ(get_validator(0).get_number("awaits_locked_block"), is_halted ? 1 : 0);
-  expect_known_failure("holders refuse a removal with a lock but no lock proof", [&] { EXPECT_FALSE(is_halted); });
+  EXPECT_EQ(cluster.get_final_epoch(), 1);
+  EXPECT_EQ(get_validator(0).get_number("awaits_locked_block"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(HolderCounts, UnprovenRemovalTest, testing::Values(6));

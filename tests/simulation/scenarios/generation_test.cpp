@@ -1,4 +1,5 @@
 #include "availability/messages.hpp"
+#include "history/block_store.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 
@@ -119,6 +120,52 @@ TEST_F(GenerationScenarioTest, LyingLeaderNeitherPaysBeforeTheGenerationNorDrops
   ASSERT_TRUE(governance.apply_draft(draft));
   expect_generation(draft);
   EXPECT_TRUE(has_ordered_block);
+}
+
+TEST_F(GenerationScenarioTest, CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks) {
+  ClusterMember& liar = get_holder(holder_count - 1);
+  liar.restart("replay-attestations");
+  cluster.run_for(3s);
+  store_transfer();
+  // The blocks get their proofs, but no vote commits them.
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::validator) member.host.crash();
+    if (member.get_id().role == NodeRole::prover) member.restart();
+  }
+  cluster.run_for(2s);
+  const BlockHeader parent = cluster.get_checker().get_ledger().get_header(cluster.get_finalized_height());
+  ASSERT_GT(liar.get_number("available_height"), parent.height);
+  ASSERT_GT(liar.get_number("proven_height"), parent.height);
+  // The liar keeps running. One restored holder has a later block, which conflicts with those that have custody.
+  const OrderedBlockPtr kept_block =
+      create_block({parent.height, parent.ordering_id}, liar.host.get_runtime().scheduler.get_wall_time_ms(), {});
+  for (ClusterMember& member : cluster.get_members()) {
+    const auto [role, index] = member.get_id();
+    if (&member != &liar) member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
+  }
+  BlockStore::open(get_holder(stored_holder_index).host.get_file_system(), "/data/blocks", cluster.get_chain().chain_id,
+                   ClusterOptions().settings.producer.block_segment_height_count)
+      .value()
+      ->append_blocks(std::array{kept_block});
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
+  expect_finality_halt(2s);
+
+  View view_floor = derive_view_floor(liar.host.get_runtime().scheduler.get_wall_time_ms());
+  while (cluster.get_chain().get_leader(view_floor + 1) != liar.get_id().index) ++view_floor;
+  const RecoveryDraft draft = governance.create_draft(
+      {.accepted_warnings = {"witnesses_missing", "blocks_conflict"}, .view_floor = view_floor});
+  ASSERT_EQ(draft.generation.value().start.kept_tip, kept_block->block->get_key());
+  bool has_proposed_old_custody = false;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (!is_consensus_message<SignedProposal>(message)) return;
+    const auto extension =
+        decode_alternative<ConsensusMessage, SignedProposal>(*message.bytes).value().proposal.extension;
+    has_proposed_old_custody |= extension && extension->custody.generation == 0;
+  });
+  ASSERT_TRUE(governance.apply_draft(draft));
+  expect_generation(draft);
+  EXPECT_TRUE(has_proposed_old_custody);
 }
 
 TEST_F(GenerationScenarioTest, LyingLeaderDoesNotPayBeforeTheGeneration) {

@@ -9,15 +9,16 @@ namespace proofledger {
 namespace {
 
 /// Starts a cluster whose first `holder_count` producers, including the leader, have a block of `version` with the
-/// current time on disk.
+/// current time on disk. All clocks then advance by `clock_offset`.
 bool finalizes_block(RulesVersion version, uint32_t holder_count,
-                     void (*inject_view_failures)(SimulatedCluster&) = nullptr) {
+                     void (*inject_view_failures)(SimulatedCluster&) = nullptr, Duration clock_offset = 0s) {
   SimulatedCluster cluster;
   const ChainContext& chain = cluster.get_chain();
   const BlockHeader& genesis = chain.genesis_header;
   const OrderedBlockPtr block = create_block(
       {0, genesis.ordering_id}, cluster.get_member(make_producer_id(0)).host.get_runtime().scheduler.get_wall_time_ms(),
       {}, version);
+  for (ClusterMember& member : cluster.get_members()) member.host.settings.wall_clock_offset = clock_offset;
   for (uint32_t index = 0; index < holder_count; ++index) {
     ClusterMember& holder = cluster.get_member(make_producer_id(index));
     holder.host.crash();
@@ -66,6 +67,14 @@ TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinal) {
 TEST(RulesVersionTest, BlockOfVersion2BecomesFinalOnlyAsAStoredTail) {
   EXPECT_FALSE(finalizes_block(RulesVersion::version_2, 1));
   EXPECT_TRUE(finalizes_block(RulesVersion::version_2, 3));
+}
+
+TEST(RulesVersionTest, StoredTailWithAnUncheckedTimestampIsDropped) {
+  for (const RulesVersion version : {RulesVersion::version_1, RulesVersion::version_2}) {
+    EXPECT_FALSE(finalizes_block(version, 4, nullptr, 24h));
+    EXPECT_FALSE(finalizes_block(version, 4, nullptr, -24h));
+  }
+  EXPECT_TRUE(finalizes_block(current_rules_version, 4, nullptr, 24h));
 }
 
 }  // namespace
