@@ -723,10 +723,10 @@ components:
       pattern: "^[0-9]{4}-[0-9]{2}-[0-9]{2}(T[0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]{3})?(Z|[+]00:00))?$"
     ResumeCursor:
       type: string
-      pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{16})?(-g[0-9]+)?$"
+      pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{16})?(-g[0-9]+)?(-l[0-9]+)?$"
       description: >-
         HEIGHT-INDEX of the next outcome to read, the `hash_prefix` of the last block that begins before it, and the
-        generation unless it is 0.
+        generation and the lowest `lock_height` of all generations, each unless it is 0.
     Diagnosis:
       type: object
       required: [state, summary, findings, missing_validators]
@@ -928,14 +928,24 @@ components:
         roles: {type: array, items: {$ref: "#/components/schemas/RoleAssignment"}}
         generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}
     Generation:
-      description: A declared restore. Blocks above `lock_height` may have been replaced.
+      description: >-
+        A declared restore. Blocks above `lock_height` may have been replaced. The `retired_account_count` accounts from
+        `first_retired_account` on are never paid again. No account is opened while the last generation has
+        `suspends_openings`.
       type: object
-      required: [number, lock_height, lock_header_hash]
+      required: [number, lock_height, lock_header_hash, first_retired_account, retired_account_count, suspends_openings,
+                 keeps_certificates]
       additionalProperties: false
       properties:
         number: {$ref: "#/components/schemas/Uint64"}
         lock_height: {$ref: "#/components/schemas/Uint64"}
         lock_header_hash: {$ref: "#/components/schemas/Bytes32"}
+        first_retired_account: {type: integer, minimum: 0, maximum: 4294967295}
+        retired_account_count: {type: integer, minimum: 0, maximum: 4294967295}
+        suspends_openings: {type: boolean}
+        keeps_certificates:
+          type: boolean
+          description: The chain was running at the draft, so surviving blocks above the lock have their earlier certificates.
     RegistryProof:
       type: object
       required: [registry, account_count, tree_root]

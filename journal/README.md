@@ -33,6 +33,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [consensus](decisions/consensus/consensus.md): Two vote rounds, a stable leader, and how a restarted validator rejoins
 - [generations](decisions/consensus/generations.md): Generations: the interval between a lossy recovery and its declaration
 - [halt-recovery](decisions/consensus/halt-recovery.md): Resuming after a third of the voting records is lost
+- [lost-addresses](decisions/consensus/lost-addresses.md): Lost addresses: retire kept wallets, and suspend openings
 - [model-checking](decisions/consensus/model-checking.md): Keeping the search exhaustive, and the two faults that it found
 - [overlap](decisions/consensus/overlap.md): Running the first vote round while the block is proven
 - [restored-records](decisions/consensus/restored-records.md): Detecting a voting record that came from a copy

@@ -61,7 +61,15 @@ class RestoreHistory extends TestHistory {
     this.blocks.pop();
     this.delayMs = 1000;
 
-    const lock = { number: "9", lock_height: "3", lock_header_hash: hashHeader(this.getBlock(3).header) };
+    const lock = {
+      number: "9",
+      lock_height: "3",
+      lock_header_hash: hashHeader(this.getBlock(3).header),
+      first_retired_account: 0,
+      retired_account_count: 0,
+      suspends_openings: false,
+      keeps_certificates: false,
+    };
     const generations = options.generation === null ? [] : [{ ...lock, ...options.generation }];
     const registry = { ...createInitialRegistry(chain.genesis), sequence: String(generations.length), generations };
     const allAccounts = createRange(accountCount).map((id) => accounts[id] ?? createAccount(id, 0, 0));

@@ -4,7 +4,6 @@ import shutil
 import signal
 
 from harness import run_command, send_http_request, wait_until
-from known_failure import expect_known_failure
 from restore_case import RestoreTestCase, read_finality, report_conflict
 
 
@@ -15,10 +14,10 @@ class GenerationTest(RestoreTestCase):
         self.assert_payment_applies(self.cluster)
         self.back_up_holder("producer-0")
 
-    def open_wallet(self, owner):
+    def open_wallet(self, owner, **options):
         key_file = self.get_path(f"{owner}.key")
         run_command("key", "create", key_file)
-        return self.cluster.run_command("wallet", "open", registrar=0, owner_key_file=key_file)
+        return self.cluster.run_command("wallet", "open", registrar=0, owner_key_file=key_file, **options)
 
     def restore_and_recover(self, **options):
         self.cluster.stop()
@@ -31,18 +30,28 @@ class GenerationTest(RestoreTestCase):
         url = self.cluster.get_node("producer-0")["url"]
         self.assertEqual(send_http_request(f"{url}/v1/accounts/{wallet['wallet']}")[0], 404)
 
+    def resume_openings(self, last_wallet):
+        """Asserts that payments run and openings do not, and then passes the id of `last_wallet`."""
+        self.assert_payment_applies(self.cluster)
+        refusal = self.open_wallet(f"refused-{last_wallet['wallet']}", expected_exit_code=1)
+        self.assert_error(refusal, "account_limit_reached", "--highest-wallet-id")
+        recovery = self.cluster.run_command("cluster", "recover", highest_wallet_id=last_wallet["wallet"])
+        self.assertGreater(recovery["generation"]["lock_height"], 0)
+
     def test_lost_address_pays_nobody_after_a_restore_or_a_second_one(self):
         balances = self.cluster.export_balances()
         alice = self.open_wallet("alice")
         generation = self.restore_and_recover()["generation"]
         self.assertEqual(self.cluster.export_balances(), balances)
+        self.assert_wallet_is_unpayable(alice)
+        self.resume_openings(alice)
         bob = self.open_wallet("bob")
-        self.assertEqual(int(bob["wallet"]), int(alice["wallet"]) + generation["placeholder_count"])
-        self.assertGreaterEqual(generation["placeholder_count"], 65536)
+        self.assertEqual(int(bob["wallet"]), int(alice["wallet"]) + 1)
         self.assert_wallet_is_unpayable(alice)
 
         second_generation = self.restore_and_recover()["generation"]
         self.assertGreater(second_generation["number"], generation["number"])
+        self.resume_openings(bob)
         carol = self.open_wallet("carol")
         for wallet in (alice, bob):
             self.assert_wallet_is_unpayable(wallet)
@@ -57,7 +66,8 @@ class GenerationTest(RestoreTestCase):
         self.assert_wallet_is_unpayable(alice)
 
     def test_abandoned_opening_in_a_backup_takes_no_lost_address(self):
-        self.open_wallet("bob")
+        bob = self.open_wallet("bob")
+        self.cluster.transfer(1, bob["address"], "3.00")
         self.cluster.stop()
         fork_directory = (self.get_data_directory("producer-0") / "blocks").rename(self.get_path("fork"))
         # This stands for a leader change that abandons the block, so it skips no id.
@@ -67,11 +77,21 @@ class GenerationTest(RestoreTestCase):
         self.restore_holders()
         shutil.copytree(fork_directory, self.get_data_directory("producer-0") / "blocks", dirs_exist_ok=True,
                         ignore=shutil.ignore_patterns("final-certificate"))
-        self.recover_cluster()
-        payment = self.cluster.start_command("transfer", to=alice["address"], amount="5.00", **{"from": 1})
-        outcome = payment.wait_for_result()["outcome"]
-        with expect_known_failure("a recovery cannot tell an abandoned stored block from a final one"):
-            self.assertEqual(outcome, "unknown_recipient")
+        self.assertEqual(self.recover_cluster()["generation"]["first_retired_wallet_id"], int(alice["wallet"]))
+        payment = self.cluster.transfer(1, alice["address"], "5.00", expected_exit_code=1)
+        self.assertEqual(payment["outcome"], "unknown_recipient")
+        withdrawal = self.cluster.transfer(bob["wallet"], 1, "3.00", key_file=self.get_path("bob.key"))
+        self.assertEqual(withdrawal["outcome"], "applied")
+        self.assert_audit_passes(self.cluster)
+
+    def test_restore_retires_no_wallet_whose_opening_has_a_certificate(self):
+        alice = self.open_wallet("alice")
+        wait_until("producer-0 has the opening",
+                   lambda: self.cluster.fetch_node_status("producer-0")["finalized_height"] >= int(alice["height"]))
+        shutil.rmtree(self.get_path("backup"))
+        self.back_up_holder("producer-0")
+        self.restore_and_recover()
+        self.assertEqual(self.cluster.transfer(1, alice["address"], "5.00")["outcome"], "applied")
 
     def test_receipt_of_a_declared_loss_raises_no_alert(self):
         self.assert_payment_applies(self.cluster, receipt=self.get_path("lost.json"))

@@ -34,3 +34,12 @@ class RestoredCursorTest(RestoreTestCase):
         self.assertEqual(resumed["outcomes"][-1]["height"], new_height)
         for name in ("next_cursor", "resume_cursor"):
             self.assertEqual(self.call("getOutcomes", cursor=resumed[name])[1]["outcomes"], [])
+
+        # A second restore of the backup loses the generation of that cursor.
+        self.cluster.stop()
+        self.restore_holders()
+        second_lock_height = int(self.recover_cluster()["generation"]["lock_height"])
+        self.assertGreater(lock_height, 0)
+        for name in ("next_cursor", "resume_cursor"):
+            status, problem = self.call("getOutcomes", cursor=resumed[name])
+            self.assertEqual((status, problem.get("last_common_height")), (400, min(lock_height, second_lock_height)))

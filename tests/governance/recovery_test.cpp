@@ -3,7 +3,6 @@
 #include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
 #include "governance/recovery_review.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -212,13 +211,15 @@ TEST_F(RecoveryDraftTest, RecoveryWithWitnessesStartsNoGeneration) {
 
 TEST_F(RecoveryDraftTest, DeclaredLossStartsAGenerationAboveTheGenesis) {
   choices.declares_loss = true;
-  EXPECT_EQ(create_draft().value().generation.value().start.generation,
-            (Generation{derive_view_floor(wall_time_ms), 0, hash_header(chain.get_context().genesis_header)}));
+  EXPECT_EQ(
+      create_draft().value().generation.value().start.generation,
+      (Generation{derive_view_floor(wall_time_ms), 0, hash_header(chain.get_context().genesis_header), 0, 0, true}));
   EXPECT_EQ(parse_edited_draft([](auto&, auto&) {}), "ok");
 }
 
 TEST_F(GenerationDraftTest, GenerationNamesTheViewFloorAndTheHighestFinalBlock) {
-  EXPECT_EQ(get_start().generation, (Generation{derive_view_floor(wall_time_ms), 5, final_block.header_hash}));
+  EXPECT_EQ(get_start().generation, (Generation{derive_view_floor(wall_time_ms), 5, final_block.header_hash,
+                                                chain.get_context().genesis.account_count, UINT32_MAX, true}));
   EXPECT_EQ(get_start().kept_tip, lock);
 
   // This certificate's commit tip is locked, but the lost blocks may have replaced it.
@@ -304,15 +305,31 @@ TEST_F(GenerationDraftTest, HolderThatHasNotListedItsBlocksIsAWarning) {
   EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "blocks_unlisted"));
 }
 
-TEST_F(GenerationDraftTest, DefaultPlaceholderCountGrowsWithTheLedgerAndTheAgeOfItsState) {
-  get_inventory(0).final_timestamp_ms = wall_time_ms;
-  EXPECT_EQ(get_start().placeholder_count, 65'536U);
-  get_inventory(0).final_timestamp_ms -= 3'600'000;
-  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000 + 189'736);
-  get_inventory(1).account_count = 40'000'000;
-  EXPECT_EQ(get_start().placeholder_count, 65'536U + 36'000 + 189'736 + 5'000'000);
-  get_inventory(1).account_count = UINT32_MAX;
-  EXPECT_EQ(get_start().placeholder_count, placeholder_count_max);
+TEST_F(GenerationDraftTest, GenerationRetiresTheAccountsAboveTheFinalStateOfOverAThirdOfTheHolders) {
+  for (uint32_t index = 0; index < 4; ++index) get_inventory(index).account_count = index < 2 ? 5000 : 4000;
+  EXPECT_EQ(get_start().generation.first_retired_account, 5000U);
+  EXPECT_EQ(get_start().generation.retired_account_count, UINT32_MAX);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+  EXPECT_EQ(parse_edited_draft([](auto& draft, auto&) { ++draft.generation->start.generation.first_retired_account; }),
+            "recovery_invalid");
+
+  get_inventory(3).account_count = 9000;
+  EXPECT_EQ(get_start().generation.first_retired_account, 5000U);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "state_outdated"));
+}
+
+TEST_F(GenerationDraftTest, DraftWarnsWhileTheHoldersReplayFinalBlocks) {
+  states[make_producer_id(0)].final_height = get_inventory(0).state_height = 5;
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "state_outdated"));
+  get_inventory(1).state_height = 5;
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+}
+
+TEST_F(GenerationDraftTest, RecoveryOfARunningChainRetiresNoAccount) {
+  for (uint32_t index = 1; index < 4; ++index) states[make_validator_id(index)].is_abstaining = false;
+  subject.process_ids = {make_test_hash(0)};
+  EXPECT_EQ(get_start().generation.retired_account_count, 0U);
+  EXPECT_TRUE(get_start().generation.keeps_certificates);
 }
 
 TEST_F(GenerationDraftTest, HighestAccountIdIsCoveredFromTheSmallestReportedState) {
@@ -325,12 +342,27 @@ TEST_F(GenerationDraftTest, HighestAccountIdIsCoveredFromTheSmallestReportedStat
   EXPECT_EQ(get_error_code(create_draft()), "recovery_invalid");
 }
 
-TEST_F(GenerationDraftTest, SecondRestoreOfAnOldBackupSkipsMoreIdsThanTheFirst) {
-  get_inventory(0).final_timestamp_ms = wall_time_ms - (uint64_t{48} * 3'600'000);
-  const uint32_t first_count = get_start().placeholder_count;
-  get_inventory(0).final_timestamp_ms -= 3'600'000;
-  const uint32_t second_count = get_start().placeholder_count;
-  expect_known_failure("the default placeholder count stops growing", [&] { EXPECT_GT(second_count, first_count); });
+TEST_F(GenerationDraftTest, EachRestoreSuspendsOpeningsUnlessItHasTheHighestAccountId) {
+  EXPECT_TRUE(get_start().generation.suspends_openings);
+  choices.highest_account_id = 5000;
+  RecoveryDraft first = create_draft().value();
+  EXPECT_FALSE(first.generation->start.generation.suspends_openings);
+
+  // The restored disks have the first start, whose range the lost blocks may have passed.
+  for (const uint32_t index : {0U, 1U}) ASSERT_TRUE(first.add_signature(make_test_governance_key(index)));
+  get_inventory(3).pending_start = first.generation;
+  choices = {};
+  EXPECT_TRUE(get_start().generation.suspends_openings);
+}
+
+TEST_F(RecoveryDraftTest, HighestAccountIdStartsAGenerationOnlyIfOpeningsAreSuspended) {
+  choices.highest_account_id = 5000;
+  EXPECT_FALSE(create_draft().value().generation);
+  states[make_producer_id(0)].holder.are_openings_suspended = true;
+  EXPECT_EQ(create_draft().value().generation.value().start.generation,
+            (Generation{derive_view_floor(wall_time_ms), 5, make_certificate(5).vote.justify_tip.header_hash}));
+  choices = {};
+  EXPECT_FALSE(create_draft().value().generation);
 }
 
 TEST_F(GenerationDraftTest, RecoveryWithWitnessesDeclaresTheLossOfAPendingGeneration) {
@@ -344,6 +376,8 @@ TEST_F(GenerationDraftTest, RecoveryWithWitnessesDeclaresTheLossOfAPendingGenera
   EXPECT_THAT(list_warnings(), IsEmpty());
   EXPECT_EQ(get_start().generation.lock_height, 5U);
   EXPECT_EQ(get_start().placeholder_count, 5'000'000U);
+  EXPECT_FALSE(get_start().generation.suspends_openings);
+  EXPECT_EQ(get_start().generation.retired_account_count, UINT32_MAX);
   EXPECT_EQ(get_start().kept_tip.height, 8U);
 
   get_inventory(0).finalized_generation = first.generation->start.generation.number;

@@ -37,8 +37,11 @@ TEST_F(HttpHistoryTest, CursorWithoutABlockFailsAboveTheLockOfALaterGeneration) 
     get("/v1/outcomes", 200, {{"cursor", cursor}});
   for (const char* cursor : {"3-1", "4-0", "99-0"}) expect_lost_cursor("/v1/outcomes", cursor, 2);
   expect_lost_cursor("/v1/outcomes", "6-0-g10", 4);
-  // The start of generation 15 is lost, so only the lock before it is certain.
-  expect_lost_cursor("/v1/outcomes", "5-0-g15", 2);
+  // The start of generation 15 is lost, so only the lowest lock of either chain is certain.
+  expect_lost_cursor("/v1/outcomes", "5-0-g15-l3", 2);
+  expect_lost_cursor("/v1/outcomes", "5-0-g15-l1", 1);
+  expect_lost_cursor("/v1/outcomes", "5-0-g5-l2", 2);
+  expect_lost_cursor("/v1/outcomes", "5-0-g15", 0);
   expect_problem(get("/v1/outcomes", 400, {{"cursor", "99-0"}, {"timeout_ms", "20000"}}), "parameter_invalid", false);
 }
 
@@ -56,7 +59,8 @@ TEST_F(HttpHistoryTest, CursorsOfARestoredChainResume) {
   start_restored_chain();
   const json::value page = get("/v1/outcomes", 200, {{"from_height", "5"}, {"limit", "1"}});
   EXPECT_EQ(page.at("generation"), "20");
-  EXPECT_EQ(page.at("resume_cursor").as_string(), "6-0-" + get_hash_prefix(5) + "-g20");
+  EXPECT_EQ(page.at("resume_cursor").as_string(), "6-0-" + get_hash_prefix(5) + "-g20-l2");
+  EXPECT_EQ(page.at("next_cursor"), page.at("resume_cursor"));
   for (const char* name : {"next_cursor", "resume_cursor"}) {
     EXPECT_EQ(get("/v1/outcomes", 200, {{"cursor", std::string(page.at(name).as_string())}})
                   .at("outcomes")

@@ -12,7 +12,11 @@ namespace {
 class GenerationTest : public RegistryFixture {
  protected:
   Transaction sign_start(uint64_t number, uint32_t placeholder_count, uint32_t signer_count = 2) const {
-    StartGeneration operation{.start = {{number, 1, make_test_hash(1)}, placeholder_count}};
+    return sign_start({{number, 1, make_test_hash(1)}, placeholder_count}, signer_count);
+  }
+
+  Transaction sign_start(const GenerationStart& start, uint32_t signer_count = 2) const {
+    StartGeneration operation{.start = start};
     for (uint32_t index = 0; index < signer_count; ++index) {
       const Hash claim = hash_governance_claim(chain.chain_id, operation.start);
       operation.signatures.push_back({index, make_test_governance_key(index).sign(claim.bytes)});
@@ -46,6 +50,38 @@ TEST_F(GenerationTest, PlaceholderIsNeitherPaidNorFound) {
     EXPECT_FALSE(ledger.executor->find_finalized_key(account_id));
     ledger.append_block({});
   }
+}
+
+TEST_F(GenerationTest, RetiredAccountPaysAndIsNeverPaid) {
+  ASSERT_EQ(execute(0, Issue{.recipient = 5, .amount = 9}), "applied");
+  execute(sign_start({.generation = {.number = 7, .first_retired_account = 5, .retired_account_count = UINT32_MAX}}));
+  EXPECT_EQ(ledger.executor->get_executed_registry().generations.back().retired_account_count, 1U);
+  execute(sign_start(8, 0));
+  EXPECT_EQ(execute(5, Transfer{4, 3}), "applied");
+  EXPECT_EQ(execute(4, Transfer{5, 1}), "unknown_recipient");
+  EXPECT_EQ(execute(4, AtomicTransfer{.legs = {{4, 5, 1}}}), "unknown_recipient");
+  EXPECT_EQ(execute(0, Issue{.recipient = 5, .amount = 1}), "unknown_recipient");
+  EXPECT_EQ(execute(1, sign_delta({.sequence = 3, .grants = {{Role::registrar, 5}}})), "unknown_account");
+  EXPECT_EQ(get_balance(5), 6U);
+  ASSERT_EQ(execute(0, OpenAccount{make_test_wallet_key(6).get_public_key(), peso}), "applied");
+  EXPECT_EQ(execute(5, Transfer{6, 6}), "applied");
+}
+
+TEST_F(GenerationTest, StartRetiresNoAccountThatIsOpenedAfterIt) {
+  execute(sign_start({.generation = {.number = 7, .first_retired_account = 7, .retired_account_count = UINT32_MAX},
+                      .placeholder_count = 1}));
+  ASSERT_EQ(execute(0, OpenAccount{make_test_wallet_key(7).get_public_key(), test_currency}), "applied");
+  EXPECT_EQ(execute(1, Transfer{7, 5}), "applied");
+}
+
+TEST_F(GenerationTest, OpeningsStaySuspendedUntilALaterGeneration) {
+  const OpenAccount opening{make_test_wallet_key(16).get_public_key(), test_currency};
+  execute(sign_start({.generation = {.number = 7, .suspends_openings = true}}));
+  EXPECT_EQ(execute(0, opening), "account_limit_reached");
+  EXPECT_EQ(execute(1, Transfer{2, 5}), "applied");
+  execute(sign_start(8, 10));
+  EXPECT_EQ(execute(0, opening), "applied");
+  EXPECT_EQ(execute(1, Transfer{16, 5}), "applied");
 }
 
 TEST_F(GenerationTest, StartNeedsGovernanceAHigherNumberAndABlockOfItsOwn) {

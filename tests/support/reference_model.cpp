@@ -174,7 +174,13 @@ Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) co
 
 void ReferenceModel::start_generation(const GenerationStart& start) {
   ++registry_.sequence;
-  registry_.generations.push_back(start.generation);
+  Generation generation = start.generation;
+  generation.retired_account_count = 0;
+  for (AccountId account_id = generation.first_retired_account; account_id < get_account_count(); ++account_id) {
+    if (generation.retired_account_count == start.generation.retired_account_count) break;
+    ++generation.retired_account_count;
+  }
+  registry_.generations.push_back(generation);
   wallets_.resize(wallets_.size() + start.placeholder_count, {.salt = 1, .mode = AccountMode::placeholder});
 }
 
@@ -346,6 +352,9 @@ Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
   for (const RoleAssignment& assignment : toggled) {
     if (assignment.account_id >= get_account_count()) return Outcome::unknown_account;
   }
+  for (const RoleAssignment& grant : delta.grants) {
+    if (registry_.is_retired(grant.account_id)) return Outcome::unknown_account;
+  }
   for (const RoleAssignment& assignment : toggled) {
     if (assignment.role == Role::registrar) {
       wallets_.at(assignment.account_id).is_registrar = !has_role(assignment);
@@ -373,7 +382,8 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
   std::map<Amount*, Amount> new_values;
   const auto get_new_value = [&](Amount& value) -> Amount& { return new_values.emplace(&value, value).first->second; };
   for (const auto& [debited_id, credited_id, amount, signed_code] : postings) {
-    if (credited_id && !has_account(*credited_id)) return Outcome::unknown_recipient;
+    if (credited_id && (!has_account(*credited_id) || registry_.is_retired(*credited_id)))
+      return Outcome::unknown_recipient;
     const CurrencyCode code = wallets_.at(debited_id ? *debited_id : credited_id.value()).currency;
     if (is_format_2 && signed_code != code) return Outcome::currency_mismatch;
     if (credited_id && wallets_.at(*credited_id).currency != code) return Outcome::currency_mismatch;
@@ -463,6 +473,7 @@ Outcome ReferenceModel::apply_operation(const Transaction& transaction, const Bl
     if (!sender.is_registrar) return Outcome::not_registrar;
     if (std::ranges::count(registry_.currencies, opening->currency, &Currency::code) == 0)
       return Outcome::unknown_currency;
+    if (registry_.are_openings_suspended()) return Outcome::account_limit_reached;
     wallets_.push_back(Wallet{.key = opening->owner_key,
                               .currency = opening->currency,
                               .salt = compute_salt(transaction, descriptor, get_account_count())});

@@ -16,11 +16,13 @@ RegistryDelta make_delta() {
 
 /// Has two accounts, of which the second is frozen.
 struct ChangedState {
-  explicit ChangedState(const VectorChain& source)
+  explicit ChangedState(const VectorChain& source, const std::vector<Generation>& generations = {})
       : accounts(source.accounts.begin(), source.accounts.begin() + 2),
         registry(source.ledger.executor->get_finalized_registry()) {
     accounts[1].is_frozen = true;
     apply_registry_delta(registry, make_delta());
+    registry.generations = generations;
+    registry.sequence += generations.size();
     tree_root = MerkleTree(hash_accounts(accounts)).get_root();
     BlockHeader header = source.block->header;
     header.state_root = hash_state_root(2, tree_root, hash_registry(registry));
@@ -54,6 +56,8 @@ boost::json::array make_registry_proof_vectors(const VectorChain& source) {
             source.chain.make_finality_proof({source.block->header})});
   const ChangedState state(source);
   add_pair("changed registry", {{state.registry, 2, state.tree_root}, state.finality});
+  const ChangedState restored(source, {{449'000'000'000, 1, make_test_hash(1), 1, 1, true}});
+  add_pair("restored registry", {{restored.registry, 2, restored.tree_root}, restored.finality});
   return vectors;
 }
 

@@ -1,11 +1,11 @@
 // A model of the registry and the recorders' wallets, written from the rules of docs/internals/ledger.md.
 import type { Hex, Operation, Outcome, OutcomeRecord, Registry, RegistryDelta } from "../format/api.js";
-import type { AccountMode, Cosignature, RoleAssignment, Transaction } from "../format/api.js";
+import type { AccountMode, Cosignature, Generation, RoleAssignment, Transaction } from "../format/api.js";
 import { ACCOUNT_MODES } from "../format/api.js";
 import { IdTrie } from "../format/id-trie.js";
 import type { NonceInterval } from "../format/nonce-tree.js";
 import { listUsedAttempts } from "../format/payment-id.js";
-import { compareAssignments, includesAssignment } from "../format/registry.js";
+import { compareAssignments, includesAssignment, isRetired } from "../format/registry.js";
 import { listStatementAccounts } from "../format/statement.js";
 import { AMOUNT_MAX, listCosignatures, listNonces, listPostings, type Posting } from "../format/transaction.js";
 import { sumBalanceChanges } from "../format/transaction.js";
@@ -39,9 +39,11 @@ function advanceMode(wallet: ModelWallet | undefined, mode: AccountMode): Outcom
 export class LedgerModel {
   readonly wallets = new Map<number | undefined, ModelWallet>();
   readonly registry: Registry;
+  private readonly generations: Generation[];
 
   constructor(registry: Registry) {
     this.registry = structuredClone(registry);
+    this.generations = [...(registry.generations ?? [])];
   }
 
   /** Returns the expected outcome. The genesis' registrar is not modeled, so its failures are trusted. */
@@ -98,8 +100,13 @@ export class LedgerModel {
     }
   }
 
-  /** A registry change and the start of a generation do this. */
-  advanceSequence(): void {
+  /** `generation` is undefined if no proof of the registry lists it. */
+  startGeneration(generation: Generation | undefined): void {
+    this.advanceSequence();
+    if (generation) this.generations.push(generation);
+  }
+
+  private advanceSequence(): void {
     this.registry.sequence = String(BigInt(this.registry.sequence) + 1n);
   }
 
@@ -128,6 +135,7 @@ export class LedgerModel {
     mode: AccountMode,
   ): Outcome {
     if (!this.findCurrency(currency)) return "unknown_currency";
+    if (this.generations.at(-1)?.suspends_openings) return "account_limit_reached";
     this.wallets.set(id, {
       key,
       balance: 0n,
@@ -154,6 +162,7 @@ export class LedgerModel {
     this.advanceSequence();
     const assignments = [...grants, ...revocations];
     if (!assignments.every(({ account_id }) => wallets.has(account_id))) return "unknown_account";
+    if (grants.some(({ account_id }) => isRetired(this.generations, account_id))) return "unknown_account";
     registry.currencies.push(...currencies.map((currency) => ({ ...currency, supply: "0" })));
     registry.roles = [...registry.roles, ...grants]
       .filter((each) => each.role !== "registrar" && !includesAssignment(revocations, each))
@@ -168,7 +177,7 @@ export class LedgerModel {
   private findPostingFailure(transaction: Transaction, posting: Posting, earlier: Posting[]): Outcome | undefined {
     const { debitedId, creditedId, amount } = posting;
     const [debited, credited] = [this.wallets.get(debitedId), this.wallets.get(creditedId)];
-    if (creditedId !== undefined && !credited) return "unknown_recipient";
+    if (creditedId !== undefined && (!credited || isRetired(this.generations, creditedId))) return "unknown_recipient";
     const currencies = [debited?.currency, credited?.currency, posting.currency].filter(Boolean);
     if (new Set(currencies).size > 1) return "currency_mismatch";
     if (!this.hasRequiredRole(transaction)) return "not_issuer";

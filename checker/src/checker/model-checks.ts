@@ -58,7 +58,7 @@ export function* replayLedger(
   const model = new LedgerModel(observations.getInitialRegistry());
   for (const step of steps) {
     if ("number" in step) {
-      model.advanceSequence();
+      model.startGeneration(observations.listGenerations().find(({ number }) => number === step.number));
       continue;
     }
     yield { step, model };

@@ -1,5 +1,5 @@
 // Turns the raw events of a history into verified facts, which the checks compare.
-import type { Account, AccountReport, Certificate, FinalityProof, Header, Hex } from "../format/api.js";
+import type { Account, AccountReport, Certificate, FinalityProof, Generation, Header, Hex } from "../format/api.js";
 import type {
   FinalRegistryProof,
   Handover,
@@ -185,6 +185,12 @@ export class Observations {
 
   getFinalHeight(): number {
     return this.claims.reduce((highest, claim) => Math.max(highest, claim.height), 0);
+  }
+
+  /** Returns the distinct generations that proofs of the registry list. */
+  listGenerations(): Generation[] {
+    const all = this.registries.flatMap(({ registry }) => registry.generations ?? []);
+    return [...new Map(all.map((generation) => [JSON.stringify(generation), generation])).values()];
   }
 
   /** Returns the number of the generation after the block at `height`. */

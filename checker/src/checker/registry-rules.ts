@@ -52,7 +52,7 @@ export function assessRegistryChanges(observations: Observations): Map<string, R
   for (const step of steps.sort((a, b) => a.height - b.height)) {
     if ("number" in step) {
       assessCurrentSequence(step.height, "");
-      model.advanceSequence();
+      model.startGeneration(observations.listGenerations().find(({ number }) => number === step.number));
       continue;
     }
     const { transaction, record, height } = step;

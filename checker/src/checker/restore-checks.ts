@@ -1,18 +1,13 @@
 // Checks of the promises in docs/operate/generations.md. They compare the abandoned branches with the resulting chain.
-import type { Generation, OutcomePage, Statement, TransactionResponse } from "../format/api.js";
+import type { OutcomePage, Statement, TransactionResponse } from "../format/api.js";
 import { hashHeader } from "../format/chain.js";
-import { getGeneration } from "../format/registry.js";
+import { getGeneration, isRetired } from "../format/registry.js";
 import type { Exchange } from "../history.js";
 import type { AbandonedBranch } from "./branches.js";
 import { parseCursor } from "./listing-checks.js";
 import { describeOutcome, type Observations } from "./observations.js";
 import { findWalletOpenings } from "./outcome-checks.js";
 import { createComparer, describeExchange, formatCounts, type Verdict } from "./verdict.js";
-
-function listGenerations({ registries }: Observations): Generation[] {
-  const all = registries.flatMap(({ registry }) => registry.generations ?? []);
-  return [...new Map(all.map((generation) => [JSON.stringify(generation), generation])).values()];
-}
 
 /** Returns the heights at which `branch` has a header that the resulting chain lacks. */
 function listLostHeights(observations: Observations, branch: AbandonedBranch): number[] {
@@ -31,7 +26,7 @@ function findFirstLostHeight(observations: Observations, branch: AbandonedBranch
 function checkGenerationStarts(observations: Observations, verdict: Verdict): void {
   for (const { registry, height, exchange } of observations.registries)
     createComparer(exchange, verdict)(getGeneration(registry), observations.getGeneration(height), "the generation");
-  for (const { number, lock_height, lock_header_hash } of listGenerations(observations)) {
+  for (const { number, lock_height, lock_header_hash } of observations.listGenerations()) {
     const start = observations.generationStarts.find((each) => each.number === number);
     if (!start) continue;
     const lock = observations.headersByHeight.get(Number(lock_height));
@@ -49,7 +44,7 @@ export function checkGenerations(observations: Observations, verdict: Verdict, b
   const outcomes = observations.listDistinctOutcomes();
   for (const branch of branches) {
     const knownNumber = BigInt(branch.observations.getGeneration(Infinity));
-    const declared = listGenerations(observations).filter(({ number }) => BigInt(number) > knownNumber);
+    const declared = observations.listGenerations().filter(({ number }) => BigInt(number) > knownNumber);
     const lostHeight = findFirstLostHeight(observations, branch);
     verdict.expect(
       declared.some(({ lock_height }) => Number(lock_height) < lostHeight),
@@ -69,13 +64,14 @@ export function checkGenerations(observations: Observations, verdict: Verdict, b
   verdict.note = `${observations.generationStarts.length} generations, ${lostCount} lost blocks`;
 }
 
-/** The id of a wallet whose opening is lost belongs to a placeholder. `replay` checks the payments to it. */
+/** The id of a wallet whose opening is lost belongs to a placeholder or a retired wallet. `replay` checks the payments to it. */
 export function checkAddresses(observations: Observations, verdict: Verdict, branches: AbandonedBranch[]): void {
   const openings = findWalletOpenings(observations);
   const accountCount = observations.accounts.at(-1)?.accountCount ?? 0;
   for (const [id, opening] of branches.flatMap((branch) => [...findWalletOpenings(branch.observations)])) {
     const current = openings.get(id);
     if (current && describeOutcome(current) === describeOutcome(opening)) continue;
+    if (isRetired(observations.listGenerations(), id)) continue;
     const describeLoss = () => `the lost ${describeOutcome(opening)} opened account ${id}`;
     const hasOwner = current !== undefined || observations.accounts.some((proof) => proof.id === id);
     verdict.expect(!hasOwner, () => `${describeLoss()}, which has a new owner`);

@@ -74,7 +74,7 @@ export class ChangeInjector {
   }
 
   /** `hasWitnesses` says whether a third of the stake has kept its voting records. */
-  async recoverFromHalt(hasWitnesses: boolean, otherOptions: string[] = []): Promise<void> {
+  async recoverFromHalt(hasWitnesses: boolean, otherOptions: string[]): Promise<void> {
     const options = [...(hasWitnesses ? [] : ["--accept=witnesses_missing"]), ...otherOptions];
     this.writeEvent(await this.cluster.runTool(["cluster", "recover", ...options, ...this.writeGovernanceKeys()]));
   }

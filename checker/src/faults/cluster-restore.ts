@@ -68,10 +68,10 @@ export class ClusterRestorer {
       await Promise.all(
         this.backedUpNames.filter((node) => node.startsWith(role)).map((node) => this.backUpNode(node)),
       );
-    // The default count must also cover the wallets that are opened between two restores.
-    const countOptions = action === "restore-cluster-twice" ? [] : [`--placeholder-count=${PLACEHOLDER_COUNT}`];
-    const options = [...countOptions, ...(this.liars.length > 0 ? ["--accept=blocks_conflict"] : [])];
-    for (let count = action === "restore-cluster-twice" ? 2 : 1; count > 0; count--) {
+    const warningOptions = this.liars.length > 0 ? ["--accept=blocks_conflict"] : [];
+    // A second restore must also cover the placeholders of the first, and the wallets that were opened after them.
+    for (const factor of action === "restore-cluster-twice" ? [1, 4] : [1]) {
+      const options = [`--placeholder-count=${factor * PLACEHOLDER_COUNT}`, ...warningOptions];
       const cursors = await this.restoreBackups(backupStartMs);
       const recovery = this.changeInjector.recoverFromHalt(false, options);
       await Promise.race([recovery, sleep(MISBEHAVIOR_DURATION_MAX_MS)]);

@@ -85,7 +85,8 @@ export class FaultInjector {
     else await this.runConcurrentFaults(faults, durationMs, leader, seed, random);
     const haltingFault = faults.find(needsGovernanceRecovery);
     if (haltingFault) {
-      await this.changeInjector.recoverFromHalt(haltingFault.target === "validator-third");
+      // The holders have kept every block, so no account id is lost.
+      await this.changeInjector.recoverFromHalt(haltingFault.target === "validator-third", ["--placeholder-count=0"]);
       await this.recording.generationReader.readNewGenerations();
     }
     const problem = (await this.waitForRecovery()) ?? (await this.waitForRestoredBlocks(faults));

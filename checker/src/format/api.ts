@@ -89,6 +89,10 @@ export interface Generation {
   number: Uint64;
   lock_height: Uint64;
   lock_header_hash: Hex;
+  first_retired_account: number;
+  retired_account_count: number;
+  suspends_openings: boolean;
+  keeps_certificates: boolean;
 }
 
 export interface RegistryDelta {

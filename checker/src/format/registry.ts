@@ -30,8 +30,22 @@ export function computeRegistryMessage(chainId: Hex, delta: RegistryDelta): Buff
   return parseHex(hashParts("registry change", [parseHex(chainId), ...encodeRegistryDelta(delta)]));
 }
 
-function encodeGeneration({ number, lock_height, lock_header_hash }: Generation): Buffer[] {
-  return [encodeUint64(number), encodeUint64(lock_height), parseHex(lock_header_hash)];
+function encodeGeneration(generation: Generation): Buffer[] {
+  return [
+    encodeUint64(generation.number),
+    encodeUint64(generation.lock_height),
+    parseHex(generation.lock_header_hash),
+    encodeUint32(generation.first_retired_account),
+    encodeUint32(generation.retired_account_count),
+    encodeUint8(generation.suspends_openings),
+    encodeUint8(generation.keeps_certificates),
+  ];
+}
+
+export function isRetired(generations: Generation[], accountId: number): boolean {
+  return generations.some(
+    ({ first_retired_account: first, retired_account_count: count }) => first <= accountId && accountId < first + count,
+  );
 }
 
 /** Returns undefined for sequence 0, at which the state root binds no registry. */

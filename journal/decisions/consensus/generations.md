@@ -57,6 +57,8 @@ comparison up to `lock_height`, so it is the highest *finality* certificate.
 
 ## The default placeholder count
 
+This default was [removed](lost-addresses.md).
+
 A constant fails when one backup is restored twice: the second generation skips the same range, and reuses the ids that were opened after the first.
 Nothing on the restored disks knows of them. Only the clock has moved, so the count grows by 10 a second of the state's age. A model tester then opened 401 wallets in the 7 s between two restores,
 and a lost address got a new owner. So the term also has 100 times the root of the age in milliseconds, which is steep while restores follow each other quickly.
@@ -94,7 +96,7 @@ restore. That was one run, at a load average of 76 on 32 cores. A holder lists a
 **The owner of a kept wallet.** A stored block without a certificate is the same bytes whether it became final or was abandoned. If it opens a wallet, keeping it
 can give a lost address another owner, and dropping it loses a final block. The first needs a backup that ends between a leader change and the
 replacement block; the second needs only a backup under load. So it is kept. Freezing such wallets until a registrar confirms them would be safe in both
-cases, but needs a witness for each and a compliance authority, and was not built. `test_abandoned_opening_in_a_backup_takes_no_lost_address` is the expected failure.
+cases, but needs a witness for each and a compliance authority, and was not built. That argument was wrong: such wallets are now [retired](lost-addresses.md).
 
 **A rollback of every disk.** Let all disks be imaged at time t. In history A the power fails at t. In history B the chain runs on, gives a receipt, and every
 disk returns to its image. Each node then starts from the same bytes in both, and receives the same messages, because its peers do too. Its clock shows

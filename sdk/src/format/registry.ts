@@ -3,6 +3,7 @@
 import { VerificationError } from "../errors.js";
 import { currencyCodec, finalityProofCodec } from "./chain.js";
 import {
+  boolean,
   bytes32,
   currencyCode,
   defineDefaulted,
@@ -28,7 +29,15 @@ const assignmentsCodec = defineList(
 );
 export type RoleAssignment = ValueOf<typeof assignmentsCodec>[number];
 
-const generationCodec = defineStructure({ number: uint64, lock_height: uint64, lock_header_hash: bytes32 });
+const generationCodec = defineStructure({
+  number: uint64,
+  lock_height: uint64,
+  lock_header_hash: bytes32,
+  first_retired_account: uint32,
+  retired_account_count: uint32,
+  suspends_openings: boolean,
+  keeps_certificates: boolean,
+});
 /** A declared possible loss of the blocks above `lock_height`. `number` is the view floor of its recovery. */
 export type Generation = ValueOf<typeof generationCodec>;
 

@@ -16,28 +16,39 @@ export interface Cursor extends Position {
   hashPrefix?: string;
   /** The number of the generation in which the cursor was made. */
   generation: string;
+  /** The lowest lock of the generations up to that one. It bounds the common blocks if a restore loses them. */
+  lowestLockHeight?: number;
   /** The balance and the entry count at the position, which let a resumed stream detect an omitted entry. */
   account?: { id: number; balance: bigint; entryCount?: bigint };
 }
 
 /** Without the account, this is the `resume_cursor` of the HTTP API. */
 const cursorPattern =
-  /^(\d{1,15})-(\d{1,10})(?:-([0-9a-f]{16}))?(?:-g(\d{1,20}))?(?:-a(\d{1,10})-b(\d{1,20})(?:-e(\d{1,20}))?)?$/;
+  /^(\d{1,15})-(\d{1,10})(?:-([0-9a-f]{16}))?(?:-g(\d{1,20}))?(?:-l(\d{1,15}))?(?:-a(\d{1,10})-b(\d{1,20})(?:-e(\d{1,20}))?)?$/;
 
 export function parseCursor(text: string): Cursor {
-  const [, height, index, hashPrefix, generation = "0", accountId, balance, count] = cursorPattern.exec(text) ?? [];
+  const [, height, index, hashPrefix, generation = "0", lock, accountId, balance, count] =
+    cursorPattern.exec(text) ?? [];
   if (index === undefined) throw createArgumentError("cursor_invalid", "cursor", text, "the cursor of an outcome");
   const entryCount = count === undefined ? undefined : BigInt(count);
   const account = balance === undefined ? undefined : { id: Number(accountId), balance: BigInt(balance), entryCount };
-  return { height: Number(height), index: Number(index), hashPrefix, generation, account };
+  return {
+    height: Number(height),
+    index: Number(index),
+    hashPrefix,
+    generation,
+    lowestLockHeight: Number(lock ?? 0),
+    account,
+  };
 }
 
-export function formatCursor({ height, index, hashPrefix, generation, account }: Cursor): string {
+export function formatCursor({ height, index, hashPrefix, generation, lowestLockHeight, account }: Cursor): string {
   const parts = [
     height,
     index,
     hashPrefix,
     generation === "0" ? undefined : `g${generation}`,
+    lowestLockHeight ? `l${lowestLockHeight}` : undefined,
     account && `a${account.id}-b${account.balance}`,
     account?.entryCount === undefined ? undefined : `e${account.entryCount}`,
   ];
@@ -55,12 +66,14 @@ export function getNextPosition({ height, index }: Position): Position {
 /** A restore of the cluster can replace the block of `cursor`, and put new outcomes below its position. */
 export async function confirmCursor(tracker: ChainTracker, scope: QueryScope, cursor: Cursor): Promise<void> {
   const { block: headBlock, generations } = tracker.getHead();
-  const { hashPrefix, generation } = cursor;
+  const { hashPrefix, generation, lowestLockHeight = 0 } = cursor;
   const height = cursor.index === 0 ? cursor.height - 1 : cursor.height;
   if (height <= 0) return;
   const isGenerationLost = generation !== "0" && !generations.some(({ number }) => number === generation);
-  const lockHeight = findLowestLock(generations.filter(({ number }) => BigInt(number) > BigInt(generation)));
-  const isLocked = !isGenerationLost && height <= (lockHeight ?? Infinity);
+  const lockHeight = isGenerationLost
+    ? Math.min(lowestLockHeight, findLowestLock(generations) ?? 0)
+    : findLowestLock(generations.filter(({ number }) => BigInt(number) > BigInt(generation)));
+  const isLocked = height <= (lockHeight ?? Infinity);
   let isConfirmed = isLocked;
   if (hashPrefix !== undefined && (isLocked || height <= headBlock.height)) {
     try {
@@ -70,7 +83,7 @@ export async function confirmCursor(tracker: ChainTracker, scope: QueryScope, cu
     }
   }
   if (isConfirmed) return;
-  const lastCommonHeight = isLocked || isGenerationLost ? undefined : lockHeight;
+  const lastCommonHeight = isLocked ? undefined : lockHeight;
   const advice =
     lastCommonHeight === undefined
       ? "an earlier cursor"

@@ -6,7 +6,7 @@ import { type FieldTypes, parsedSeparately, validateFields } from "../format/fie
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { anyTimeMs } from "../session/chain-tracker.js";
 import type { Session } from "../session/session.js";
-import { getGenerationNumber } from "../verification/chain-head.js";
+import { findLowestLock, getGenerationNumber } from "../verification/chain-head.js";
 import type { FinalAccount } from "../verification/proofs.js";
 import { fetchSummary, RunningBalance } from "./balances.js";
 import {
@@ -148,9 +148,15 @@ class OutcomeStream {
       // The cursors of a round's last page can count back from its proof.
       if (end.height > lastHeight && account !== undefined) balance?.deriveEntryCount(account, entries.length);
       const generation = getGenerationNumber(this.session.tracker.getHead());
+      const lowestLockHeight = findLowestLock(this.session.tracker.getHead().generations);
       const outcomes = entries.map((entry) => {
         balance?.addEntry(entry);
-        const cursor = { ...getNextPosition(entry), hashPrefix: hashPrefixes.get(entry.height), generation };
+        const cursor = {
+          ...getNextPosition(entry),
+          hashPrefix: hashPrefixes.get(entry.height),
+          generation,
+          lowestLockHeight,
+        };
         const accountFields = balance && {
           id: this.#accountId as number,
           balance: balance.minorUnits,

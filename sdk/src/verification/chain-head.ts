@@ -57,11 +57,11 @@ export function isCertificateVoid(chain: ChainVerifier, block: FinalBlock, gener
 }
 
 /**
- * Returns `head` without the generations whose lock is 0, as after `--declare-loss`. The blocks that survive those keep their
- * earlier certificates, so only two producers that agree on a header tell it from a lost one.
+ * Returns `head` without the generations of a running chain, and those whose lock is 0. The blocks that survive those keep
+ * their earlier certificates, so only two producers that agree on a header tell it from a lost one.
  */
 export function omitUnlockedGenerations({ block, generations }: ChainHead): ChainHead {
-  return { block, generations: generations.filter(({ lock_height: lockHeight }) => lockHeight !== "0") };
+  return { block, generations: generations.filter((each) => !each.keeps_certificates && each.lock_height !== "0") };
 }
 
 /** Returns undefined without generations. */

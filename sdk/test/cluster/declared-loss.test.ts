@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import type { LedgerError } from "../../src/index.js";
@@ -27,4 +28,23 @@ void test("blocks that survive a declared loss stay readable", async () => {
     ),
   ]);
   assert.deepEqual(results, ["applied", "applied", "applied"]);
+});
+
+void test("blocks between the draft and the start of a generation that resumes openings stay readable", async () => {
+  const [path, keyFile] = [join(cluster.rootDirectory, "recovery.json"), join(cluster.directory, "governance.key")];
+  await cluster.createBackups();
+  await cluster.restoreBackups();
+  await cluster.runCommand("recovery", "draft", path, "--key-file", keyFile, "--highest-wallet-id", "5000");
+  const payment = { idempotencyKey: "invoice-2", recipient: 6, minorUnits: 1n };
+  const { receipt, height } = await (await cluster.createWallet(account)).pay(payment);
+  await cluster.advanceChain(height);
+  await cluster.runCommand("recovery", "sign", path, "--key-file", keyFile);
+  await cluster.runCommand("recovery", "apply", path);
+  await cluster.waitForProducers();
+
+  const client = cluster.createClient({ timeoutMs: 10_000 });
+  const generation = (await client.getRegistry()).generations.at(-1);
+  assert.ok(generation?.suspends_openings === false && Number(generation.lock_height) < height);
+  assert.equal(await getResultCode(client.confirmReceipt(receipt)), "applied");
+  assert.equal((await readStream(client, { account })).at(-1)?.height, height);
 });

@@ -67,8 +67,6 @@ void describe("a restore of an older backup, and then of a newer one", () => {
     const response = await fetch(`${cluster.listUrls()[0]}/v1/outcomes?account=${account}&cursor=${nextCursor}`);
     assert.equal(response.status, 400);
     const { last_common_height: height = 0 } = (await response.json()) as { last_common_height?: number };
-    expectKnownFailure("next_cursor omits its generation, which then counts as 0", () => {
-      assert.ok(height < firstPayment.height, `last_common_height is ${height}, expected below ${firstPayment.height}`);
-    });
+    assert.ok(height < firstPayment.height, `last_common_height is ${height}, expected below ${firstPayment.height}`);
   });
 });

@@ -88,7 +88,7 @@ struct CursorChain {
 
   /// Returns false if `generations` may lack one up to `height`, because the producer is replacing its state.
   bool covers_height(Height height) const { return has_state && height <= finalized_height; }
-  uint64_t get_generation() const { return generations.empty() ? 0 : generations.back().number; }
+  CursorGeneration get_generation() const { return make_cursor_generation(generations); }
 
   const HeaderStore& header_store;
   std::vector<Generation> generations;

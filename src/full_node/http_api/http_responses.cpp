@@ -369,12 +369,12 @@ HttpResponse make_statement_response(AccountId account_id, const StatementAnswer
 }
 
 HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes,
-                                    uint64_t generation) {
+                                    const CursorGeneration& generation) {
   const StreamCursor resume_cursor = make_resume_cursor(answer.next_position, hash_prefixes, generation);
   json::object body{{"outcomes", make_array(answer.entries, make_entry_object)},
                     {"next_cursor", format_stream_cursor(shorten_cursor(resume_cursor))},
                     {"resume_cursor", format_stream_cursor(resume_cursor)},
-                    {"generation", std::to_string(generation)},
+                    {"generation", std::to_string(generation.number)},
                     {"finalized_height", answer.finalized_height}};
   json::array& blocks = body["blocks"].emplace_array();
   for (const auto& [height, prefix] : hash_prefixes)

@@ -32,7 +32,7 @@ HttpResponse make_cursor_error_response(const CursorError& error);
 HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer,
                                      const std::optional<std::string>& next_cursor);
 HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes,
-                                    uint64_t generation);
+                                    const CursorGeneration& generation);
 HttpResponse make_headers_response(const FinalityProof& finality);
 HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer);
 HttpResponse make_registry_response(const RegistryAnswer& answer);

@@ -19,7 +19,16 @@ CursorError make_lost_block_error(std::string_view cause, Height height, std::op
   return {{"parameter_invalid", message}, surviving_height};
 }
 
+/// Returns 0 without generations.
+Height find_lowest_lock(std::span<const Generation> generations) {
+  return generations.empty() ? 0 : std::ranges::min(generations, {}, &Generation::lock_height).lock_height;
+}
+
 }  // namespace
+
+CursorGeneration make_cursor_generation(std::span<const Generation> generations) {
+  return {generations.empty() ? 0 : generations.back().number, find_lowest_lock(generations)};
+}
 
 bool is_hash_prefix(std::string_view text) {
   return text.size() == cursor_hash_digit_count && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
@@ -29,10 +38,12 @@ std::optional<StreamCursor> parse_stream_cursor(std::string_view text) {
   std::vector<std::string> fields;
   boost::split(fields, text, [](char character) { return character == '-'; });
   CursorOrigin origin;
-  if (fields.back().starts_with('g')) {
-    const auto generation = parse_decimal(std::string_view(fields.back()).substr(1));
-    if (!generation) return std::nullopt;
-    origin.generation = *generation;
+  for (const auto& [prefix, value] :
+       {std::pair('l', &origin.generation.lowest_lock_height), std::pair('g', &origin.generation.number)}) {
+    if (fields.size() <= 2 || !fields.back().starts_with(prefix)) continue;
+    const auto number = parse_decimal(std::string_view(fields.back()).substr(1));
+    if (!number) return std::nullopt;
+    *value = *number;
     fields.pop_back();
   }
   if (fields.size() == 3 && is_hash_prefix(fields.back())) {
@@ -58,12 +69,14 @@ std::optional<StatementPageCursor> parse_statement_cursor(std::string_view text)
 std::string format_stream_cursor(const StreamCursor& cursor) {
   std::string text = fmt::format("{}-{}", cursor.position.height, cursor.position.index);
   if (!cursor.origin.hash_prefix.empty()) text += "-" + cursor.origin.hash_prefix;
-  if (cursor.origin.generation != 0) text += fmt::format("-g{}", cursor.origin.generation);
+  const auto& [number, lowest_lock_height] = cursor.origin.generation;
+  if (number != 0) text += fmt::format("-g{}", number);
+  if (lowest_lock_height != 0) text += fmt::format("-l{}", lowest_lock_height);
   return text;
 }
 
 std::string format_statement_cursor(const HeaderStore& header_store, const StatementCursor& cursor,
-                                    uint64_t generation) {
+                                    const CursorGeneration& generation) {
   const CursorOrigin origin{read_hash_prefix(header_store, cursor.last_height).value_or(""), generation};
   return fmt::format("{}-{}", format_stream_cursor(shorten_cursor({cursor.position, origin})), cursor.last_height);
 }
@@ -73,14 +86,13 @@ Height get_cursor_height(const OutcomePosition& position) {
 }
 
 StreamCursor make_resume_cursor(const OutcomePosition& position, const HashPrefixes& hash_prefixes,
-                                uint64_t generation) {
+                                const CursorGeneration& generation) {
   const auto prefix = hash_prefixes.find(get_cursor_height(position));
   return {position, {prefix != hash_prefixes.end() ? prefix->second : "", generation}};
 }
 
 StreamCursor shorten_cursor(StreamCursor cursor) {
-  if (cursor.origin.generation == 0) cursor.origin.hash_prefix.clear();
-  if (!cursor.origin.hash_prefix.empty()) cursor.origin.generation = 0;
+  if (cursor.origin.generation.number == 0) cursor.origin.hash_prefix.clear();
   return cursor;
 }
 
@@ -101,13 +113,15 @@ HashPrefixes read_hash_prefixes(const HeaderStore& header_store, const OutcomePo
   return prefixes;
 }
 
-std::optional<Height> find_surviving_height(std::span<const Generation> generations, uint64_t generation) {
-  const auto later = std::ranges::upper_bound(generations, generation, {}, &Generation::number);
-  const Generation previous = later != generations.begin() ? *std::prev(later) : Generation();
-  // A restore has lost the start of `generation`, and with it the lock at which that chain diverged.
-  if (previous.number != generation) return previous.lock_height;
+std::optional<Height> find_surviving_height(std::span<const Generation> generations,
+                                            const CursorGeneration& generation) {
+  if (generation.number != 0 && std::ranges::count(generations, generation.number, &Generation::number) == 0) {
+    // A restore has lost the cursor's generation. Each chain has the blocks of generation 0 up to its lowest lock.
+    return std::min(generation.lowest_lock_height, find_lowest_lock(generations));
+  }
+  const auto later = std::ranges::upper_bound(generations, generation.number, {}, &Generation::number);
   if (later == generations.end()) return std::nullopt;
-  return std::ranges::min(std::span(later, generations.end()), {}, &Generation::lock_height).lock_height;
+  return find_lowest_lock({later, generations.end()});
 }
 
 std::optional<CursorError> check_cursor(const HeaderStore& header_store, std::span<const Generation> generations,

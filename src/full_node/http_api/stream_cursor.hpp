@@ -12,14 +12,22 @@ namespace proofledger {
 
 inline constexpr size_t cursor_hash_digit_count = 16;
 
+/// What a cursor records of the generations of its chain.
+struct CursorGeneration {
+  uint64_t number = 0;
+  /// The lowest lock of the chain's generations. Up to it, the chain has the blocks of generation 0.
+  Height lowest_lock_height = 0;
+};
+
 /// The chain that a cursor was issued on.
 struct CursorOrigin {
   /// Of the last header that the cursor depends on, in hexadecimal. It may be empty.
   std::string hash_prefix;
-  uint64_t generation = 0;
+  CursorGeneration generation;
 };
 
-/// Its text is HEIGHT-INDEX, then -HASH_PREFIX unless that is empty, then -gGENERATION unless that is 0.
+/// Its text is HEIGHT-INDEX, then -HASH_PREFIX unless that is empty, then -gGENERATION and -lLOWEST_LOCK_HEIGHT, each
+/// unless it is 0.
 struct StreamCursor {
   OutcomePosition position;
   /// Its block is that at get_cursor_height().
@@ -42,19 +50,20 @@ struct CursorError {
 /// By height, the first `cursor_hash_digit_count` digits of a header's hash.
 using HashPrefixes = std::map<Height, std::string>;
 
+CursorGeneration make_cursor_generation(std::span<const Generation> generations);
 bool is_hash_prefix(std::string_view text);
 std::optional<StreamCursor> parse_stream_cursor(std::string_view text);
 std::optional<StatementPageCursor> parse_statement_cursor(std::string_view text);
 std::string format_stream_cursor(const StreamCursor& cursor);
 /// Blocking.
 std::string format_statement_cursor(const HeaderStore& header_store, const StatementCursor& cursor,
-                                    uint64_t generation);
+                                    const CursorGeneration& generation);
 
 /// Returns the height of the last block that begins before `position`.
 Height get_cursor_height(const OutcomePosition& position);
 StreamCursor make_resume_cursor(const OutcomePosition& position, const HashPrefixes& hash_prefixes,
-                                uint64_t generation);
-/// Keeps only what check_cursor() needs to detect the next declared restore.
+                                const CursorGeneration& generation);
+/// Removes the hash prefix in generation 0, where check_cursor() detects the next declared restore without it.
 StreamCursor shorten_cursor(StreamCursor cursor);
 
 /// Blocking, like the next two.
@@ -65,7 +74,8 @@ HashPrefixes read_hash_prefixes(const HeaderStore& header_store, const OutcomePo
 
 /// Returns the height up to which the chain of `generation` has certainly survived, or nothing if it is the current
 /// one.
-std::optional<Height> find_surviving_height(std::span<const Generation> generations, uint64_t generation);
+std::optional<Height> find_surviving_height(std::span<const Generation> generations,
+                                            const CursorGeneration& generation);
 
 /// Returns an error unless this chain has the cursor's block at `height`. Without a hash_prefix, only a block that no
 /// restore can have replaced counts as present.

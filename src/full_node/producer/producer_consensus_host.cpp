@@ -78,9 +78,12 @@ HolderInventory ProducerNode::collect_inventory(Height final_height) {
   // The recovery may drop the tail, with the accounts that it opens.
   const Height height = pipeline_.get_finalized_height();
   const bool has_tail = pipeline_.get_executed_height() > height;
-  return {.account_count = has_tail ? pipeline_.get_block(height + 1).executed->results.initial_account_count
+  const Registry& registry = pipeline_.get_executor().get_finalized_registry();
+  return {.state_height = height,
+          .account_count = has_tail ? pipeline_.get_block(height + 1).executed->results.initial_account_count
                                     : pipeline_.get_executor().get_account_count(),
-          .finalized_generation = pipeline_.get_executor().get_finalized_registry().get_generation(),
+          .finalized_generation = registry.get_generation(),
+          .are_openings_suspended = registry.are_openings_suspended(),
           .pending_start = sequencer_.get_generation_guard().find_pending_start(),
           .stored_blocks = block_scanner_.list_stored_blocks(final_height)};
 }

@@ -15,6 +15,14 @@ struct Generation {
   /// Of the highest block with a finality certificate that the recovery found.
   Height lock_height = 0;
   Hash lock_header_hash;
+  /// The accounts that blocks without a certificate opened. A lost block may have given their ids to other owners, so
+  /// they are never credited again. Execution limits the signed count to the accounts that exist.
+  uint32_t first_retired_account = 0;
+  uint32_t retired_account_count = 0;
+  /// Set if governance has not stated the highest id ever issued. No account is opened until a later generation does.
+  bool suspends_openings = false;
+  /// Set if the chain was running at the draft, so that surviving blocks above the lock get no new certificates.
+  bool keeps_certificates = false;
 
   bool operator==(const Generation&) const = default;
 };

@@ -99,10 +99,11 @@ struct StoredBlockList {
 /// What a recovery needs from a holder to start a generation.
 struct HolderInventory {
   std::optional<QuorumCertificate> finality_certificate;
-  /// Of the last final header.
-  uint64_t final_timestamp_ms = 0;
+  /// The height of the finalized state, which the next three fields describe. It is below final_height in a replay.
+  Height state_height = 0;
   uint32_t account_count = 0;
   uint64_t finalized_generation = 0;
+  bool are_openings_suspended = false;
   /// Of a later generation. A holder that replays its blocks may not have reached it yet.
   std::optional<StartGeneration> pending_start;
   StoredBlockList stored_blocks;

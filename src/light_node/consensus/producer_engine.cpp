@@ -94,7 +94,6 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     const StoredFinality stored = get_stored_finality(follower_.get_headers().get_store());
     HolderInventory inventory = host_.collect_inventory(stored.height);
     inventory.finality_certificate = follower_.get_finality_certificate();
-    inventory.final_timestamp_ms = follower_.get_headers().get_final_header().timestamp_ms;
     return {.highest_certificate = follower_.get_highest_certificate(),
             .previous_certificate = follower_.get_previous_certificate(),
             .durable_height = host_.get_durable_height(),

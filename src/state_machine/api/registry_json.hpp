@@ -26,7 +26,9 @@ struct JsonCodec<Role> : NamedEnumCodec<Role, get_role_name> {};
 
 BOOST_DESCRIBE_STRUCT(NewCurrency, (), (code, decimal_count))
 BOOST_DESCRIBE_STRUCT(RoleAssignment, (), (role, account_id, currency))
-BOOST_DESCRIBE_STRUCT(Generation, (), (number, lock_height, lock_header_hash))
+BOOST_DESCRIBE_STRUCT(Generation, (),
+                      (number, lock_height, lock_header_hash, first_retired_account, retired_account_count,
+                       suspends_openings, keeps_certificates))
 BOOST_DESCRIBE_STRUCT(Registry, (), (sequence, currencies, roles, generations))
 template <>
 inline constexpr size_t first_omitted_json_field<Registry> = 3;

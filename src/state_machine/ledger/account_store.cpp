@@ -79,7 +79,7 @@ const GenerationStart* AccountStore::execute_generation_start(const Block& block
 }
 
 void AccountStore::start_generation(const GenerationStart& start) {
-  apply_generation_start(registry_, start);
+  apply_generation_start(registry_, start, get_account_count());
   const AccountRecord placeholder = make_placeholder_record();
   for (uint32_t index = 0; index < start.placeholder_count; ++index) records_.push_back(placeholder);
 }

@@ -32,9 +32,11 @@ const GenerationStart* evaluate_generation_start(const BlockDescriptor& descript
   return is_valid ? &start : nullptr;
 }
 
-void apply_generation_start(Registry& registry, const GenerationStart& start) {
+void apply_generation_start(Registry& registry, const GenerationStart& start, uint32_t account_count) {
   ++registry.sequence;
-  registry.generations.push_back(start.generation);
+  Generation& generation = registry.generations.emplace_back(start.generation);
+  generation.retired_account_count = std::min(
+      generation.retired_account_count, account_count - std::min(account_count, generation.first_retired_account));
 }
 
 void revert_generation_start(Registry& registry) {

@@ -8,7 +8,7 @@
 
 namespace proofledger {
 
-/// Keeps the registry, which each proof of it carries, under 50 KiB more.
+/// Keeps the registry, which each proof of it carries, under 60 KiB more.
 inline constexpr size_t generation_count_max = 1024;
 
 /// Returns a transaction that provers accept. `key` is any key.
@@ -23,8 +23,9 @@ const GenerationStart* evaluate_generation_start(const BlockDescriptor& descript
                                                  std::span<const Transaction> transactions,
                                                  const TransitionContext& context, const Registry& registry);
 
-// The caller also appends or removes start.placeholder_count copies of make_placeholder_record().
-void apply_generation_start(Registry& registry, const GenerationStart& start);
+// The caller also appends or removes start.placeholder_count copies of make_placeholder_record(), which
+// `account_count` excludes.
+void apply_generation_start(Registry& registry, const GenerationStart& start, uint32_t account_count);
 void revert_generation_start(Registry& registry);
 
 AccountRecord make_placeholder_record();

@@ -60,6 +60,13 @@ const Currency* Registry::find_currency(const CurrencyCode& code) const {
   return currency != currencies.end() ? &*currency : nullptr;
 }
 
+bool Registry::is_retired(AccountId account_id) const {
+  return std::ranges::any_of(generations, [&](const Generation& generation) {
+    return account_id >= generation.first_retired_account &&
+           account_id - generation.first_retired_account < generation.retired_account_count;
+  });
+}
+
 bool Registry::has_role(const RoleAssignment& assignment) const {
   return std::ranges::binary_search(roles, assignment);
 }

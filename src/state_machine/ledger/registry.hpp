@@ -37,6 +37,9 @@ struct Registry {
 
   /// Returns the number that format 2 transactions must carry.
   uint64_t get_generation() const { return generations.empty() ? 0 : generations.back().number; }
+  bool are_openings_suspended() const { return !generations.empty() && generations.back().suspends_openings; }
+  /// Returns true if a generation has retired the account, which can then pay but not be paid.
+  bool is_retired(AccountId account_id) const;
   /// Returns null for an unknown code.
   const Currency* find_currency(const CurrencyCode& code) const;
   bool has_role(const RoleAssignment& assignment) const;

@@ -27,8 +27,7 @@ class PartialState {
         account_ids_(witness.account_ids),
         ids_(std::move(ids)),
         siblings_(witness.state_siblings),
-        registry_(witness.registry.value_or(Registry())),
-        omitted_registry_hash_(witness.registry ? std::nullopt : witness.registry_hash) {
+        registry_(witness.registry.value_or(Registry())) {
     for (const Account& account : witness.accounts) {
       entry_counts_.load_count(account_ids_[records_.size()], account.entry_count);
       records_.push_back(nonce_table_.create_record(account));
@@ -60,7 +59,7 @@ class PartialState {
     const GenerationStart* start =
         evaluate_generation_start(witness.descriptor, witness.transactions, context, registry_);
     if (start == nullptr) return;
-    apply_generation_start(registry_, *start);
+    apply_generation_start(registry_, *start, account_count_);
     placeholder_count_ = start->placeholder_count;
   }
 
@@ -74,14 +73,14 @@ class PartialState {
 
   /// Appending accounts does not change the siblings, because the old last account is among the known leaves.
   Result<Hash> compute_root() const {
-    if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash(), compute_registry_hash());
+    if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash(), hash_registry(registry_));
     const std::vector<Hash> leaves = compute_leaves();
     const MerkleMultiproof proof{account_count_, account_ids_, leaves, siblings_};
     const std::optional<Hash> tree_root = placeholder_count_ == 0
                                               ? compute_multiproof_root(proof)
                                               : compute_root_with_placeholders(proof, placeholder_count_);
     if (!tree_root) return make_multiproof_error();
-    return hash_state_root(account_count_ + placeholder_count_, *tree_root, compute_registry_hash());
+    return hash_state_root(account_count_ + placeholder_count_, *tree_root, hash_registry(registry_));
   }
 
   Result<PartialTree> create_tree() const {
@@ -103,7 +102,7 @@ class PartialState {
     for (size_t index = 0; index < segment.accounts.size(); ++index) {
       segment.accounts[index].entry_count = entry_counts_.get_count(segment.account_ids[index]);
     }
-    export_witness_registry(registry_, compute_registry_hash(), segment);
+    export_witness_registry(registry_, hash_registry(registry_), segment);
   }
 
   /// Brings `tree` up to date after the transactions of `segment` have executed.
@@ -143,10 +142,6 @@ class PartialState {
                      add_entry_count(ids_.get_sections(account_id), entry_counts_.get_count(account_id), record.salt));
   }
 
-  std::optional<Hash> compute_registry_hash() const {
-    return omitted_registry_hash_ ? omitted_registry_hash_ : hash_registry(registry_);
-  }
-
   tl::unexpected<Error> make_multiproof_error() const {
     return make_error("witness_invalid", "{} siblings are not a multiproof of {} among {} accounts", siblings_.size(),
                       account_ids_.size(), account_count_);
@@ -170,7 +165,6 @@ class PartialState {
   EntryCounts entry_counts_;
   std::span<const Hash> siblings_;
   Registry registry_;
-  std::optional<Hash> omitted_registry_hash_;
 };
 
 Status check_parent(const ChainContext& chain, const BlockHeader& parent, const BlockDescriptor& descriptor) {
@@ -221,14 +215,15 @@ Status check_accounts(const SegmentWitness& witness) {
   return {};
 }
 
+/// Without a registry_hash there is no generation, so an empty registry retires the same accounts: none.
 bool needs_registry(const SegmentWitness& witness) {
-  return std::ranges::any_of(witness.transactions, reads_registry);
+  return witness.registry_hash || std::ranges::any_of(witness.transactions, reads_registry);
 }
 
 Status check_state(const ChainContext& chain, const SegmentWitness& witness) {
   PROOFLEDGER_RETURN_IF_ERROR(check_accounts(witness));
   if (witness.registry.has_value() != needs_registry(witness)) {
-    return make_error("witness_invalid", "registry must be present exactly if a transaction reads it");
+    return make_error("witness_invalid", "registry must be present exactly if it has a hash or a transaction reads it");
   }
   if (!witness.registry) return {};
   if (!validate_registry(*witness.registry, chain.genesis) ||

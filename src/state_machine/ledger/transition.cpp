@@ -117,6 +117,7 @@ Outcome evaluate_posting(const Transaction& transaction, const Posting& posting,
   const AccountRecord* debited = posting.debited_account ? state.find_account(*posting.debited_account) : nullptr;
   const AccountRecord* credited = posting.credited_account ? state.find_account(*posting.credited_account) : nullptr;
   if (credited == nullptr && (posting.credited_account || debited == nullptr)) return Outcome::unknown_recipient;
+  if (credited != nullptr && state.registry.is_retired(*posting.credited_account)) return Outcome::unknown_recipient;
   if (transaction.format != TransactionFormat::version_1 &&
       !has_currency(debited != nullptr ? *debited : *credited, posting.currency)) {
     return Outcome::currency_mismatch;
@@ -161,6 +162,7 @@ Outcome evaluate_opening(AccountId sender, const OpenAccount& opening, const Tra
                          const StateReader& state) {
   if (!state.find_account(sender)->is_registrar) return Outcome::not_registrar;
   if (state.registry.find_currency(opening.currency) == nullptr) return Outcome::unknown_currency;
+  if (state.registry.are_openings_suspended()) return Outcome::account_limit_reached;
   return context.account_count == UINT32_MAX ? Outcome::account_limit_reached : Outcome::applied;
 }
 
@@ -177,12 +179,14 @@ Outcome evaluate_mode_change(AccountId sender, AccountMode mode, const StateRead
 }
 
 /// This is an outcome and no skip, because a later opening would make a refusal wrong.
-Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionContext& context) {
+Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionContext& context, const Registry& registry) {
   const auto has_account = [&](const RoleAssignment& assignment) {
     return assignment.account_id < context.account_count;
   };
-  const bool has_accounts =
-      std::ranges::all_of(delta.grants, has_account) && std::ranges::all_of(delta.revocations, has_account);
+  const auto is_retired = [&](const RoleAssignment& assignment) { return registry.is_retired(assignment.account_id); };
+  const bool has_accounts = std::ranges::all_of(delta.grants, has_account) &&
+                            std::ranges::none_of(delta.grants, is_retired) &&
+                            std::ranges::all_of(delta.revocations, has_account);
   return has_accounts ? Outcome::applied : Outcome::unknown_account;
 }
 
@@ -240,7 +244,7 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       [&](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return evaluate_postings(transaction, state); },
       [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
       [&](const SetFrozen& freezing) { return evaluate_freezing(transaction.sender, freezing, state); },
-      [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context); },
+      [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context, state.registry); },
       [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ImportIds, StartGeneration,
                      EnableEntryCount> auto&) { return Outcome::applied; },
       [](const AbortAttempt&) { return Outcome::aborted; }, [](const CancelId&) { return Outcome::cancelled; },

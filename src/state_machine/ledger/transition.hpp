@@ -13,8 +13,8 @@
 namespace proofledger {
 
 /// find_record returns null for an account that does not exist. The rules call it only with the ids of
-/// visit_named_accounts(), use the registry only if reads_registry() holds, and call get_attempt_state only for
-/// existing accounts, with visit_named_attempts().
+/// visit_named_accounts(), use more of the registry than is_retired() only if reads_registry() holds, and call
+/// get_attempt_state only for existing accounts, with visit_named_attempts().
 struct StateReader {
   std::function<const AccountRecord*(AccountId)> find_record;
   const NonceTable& nonce_table;

@@ -148,19 +148,32 @@ boost::json::object describe_chain(const StoredChain& chain) {
 
 void append_generation(CommandOutput& output, const GenerationStart& start, const RecoveryReview& review) {
   const StoredChain& kept = *review.kept_chain;
+  const Generation& generation = start.generation;
   output.text += fmt::format(
-      "It starts generation {}: blocks above height {} may have been lost, and {} account ids are skipped. They must "
-      "reach the highest id ever issued, which a draft with --highest-wallet-id ensures.\n",
-      start.generation.number, start.generation.lock_height, start.placeholder_count);
+      "It starts generation {}: blocks above height {} may have been lost, and {} account ids are skipped.\n",
+      generation.number, generation.lock_height, start.placeholder_count);
+  if (generation.suspends_openings) {
+    output.text +=
+        "No wallet can be opened until a recovery has --highest-wallet-id, the highest id that any registrar has ever "
+        "received. That recovery can follow on the running chain.\n";
+  }
+  boost::json::value first_retired_id;
+  if (generation.retired_account_count != 0) {
+    first_retired_id = generation.first_retired_account;
+    output.text += fmt::format("If the kept blocks open wallets, from id {} on, those can pay but never be paid.\n",
+                               generation.first_retired_account);
+  }
   if (!kept.holders.empty()) {
     output.text += fmt::format("It keeps {} transactions in the stored blocks {} to {}, which have no certificate.\n",
                                kept.transaction_count, kept.first_height, kept.tip.height);
   }
   boost::json::array dropped_chains;
   std::ranges::transform(review.dropped_chains, std::back_inserter(dropped_chains), describe_chain);
-  output.json["generation"] = {{"number", start.generation.number},
-                               {"lock_height", start.generation.lock_height},
+  output.json["generation"] = {{"number", generation.number},
+                               {"lock_height", generation.lock_height},
                                {"placeholder_count", start.placeholder_count},
+                               {"suspends_openings", generation.suspends_openings},
+                               {"first_retired_wallet_id", std::move(first_retired_id)},
                                {"kept_chain", describe_chain(kept)},
                                {"dropped_chains", std::move(dropped_chains)}};
 }
@@ -284,12 +297,12 @@ struct CommandBuilder {
         ->type_name("N");
     command
         .add_option("--placeholder-count", options->placeholder_count,
-                    "Account ids to skip if blocks may be lost (default: from the ledger's size and age)")
+                    "Account ids to skip if blocks may be lost; they must reach the highest id ever issued")
         ->transform(make_decimal_range(0, placeholder_count_max))
         ->type_name("N");
     command
         .add_option("--highest-wallet-id", options->highest_wallet_id,
-                    "The highest id ever issued; new wallets get higher ones if blocks may be lost")
+                    "At least the highest id ever issued; after a loss, no wallet is opened without it")
         ->transform(make_decimal_range(0, UINT32_MAX - 1))
         ->type_name("ID");
     command

@@ -47,11 +47,9 @@ Result<PublicKey> load_owner_key(const OpeningOptions& options) {
   return make_error(usage_error_code, "--public-key: {}", key ? "it is no valid Ed25519 key" : key.error().message);
 }
 
-Result<CurrencyCode> choose_currency(const std::string& code, Client& client, const FinalAccount& registrar) {
+Result<CurrencyCode> choose_currency(const std::string& code, const Registry& registry, const FinalAccount& registrar) {
   if (code.empty()) return registrar.currency.code;
-  const Result<RegistryAnswer> answer = client.prove_registry();
-  PROOFLEDGER_RETURN_IF_ERROR(answer);
-  for (const Currency& currency : answer->proof.registry.currencies) {
+  for (const Currency& currency : registry.currencies) {
     if (get_currency_code(currency) == code) return currency.code;
   }
   return make_error("unknown_currency", "--currency {} is not in the registry; see \"registry --help\"",
@@ -68,7 +66,9 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(connection);
   const Result<FinalAccount> state = connection->prove_account(registrar.account_id);
   PROOFLEDGER_RETURN_IF_ERROR(state);
-  const Result<CurrencyCode> currency = choose_currency(options.currency, *connection->client, *state);
+  const Result<RegistryAnswer> answer = connection->client->prove_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  const Result<CurrencyCode> currency = choose_currency(options.currency, answer->proof.registry, *state);
   PROOFLEDGER_RETURN_IF_ERROR(currency);
 
   PlannedOperation plan{.sender = registrar.account_id,
@@ -80,6 +80,10 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
     plan.refusal = status.error();
   } else if (!state->account.is_registrar) {
     plan.refusal = {"not_registrar", fmt::format("wallet {} is not a registrar", plan.sender)};
+  } else if (answer->proof.registry.are_openings_suspended()) {
+    plan.refusal = {"account_limit_reached",
+                    "a restore has suspended openings, so that no lost address gets a new owner. Governance resumes "
+                    "them with a recovery that has --highest-wallet-id"};
   }
   Result<CommandOutput> output = run_operation(options.operation, *connection, plan);
   if (!output || !output->is_success) return output;

@@ -50,11 +50,14 @@ Status verify_reports(const RecoveryDraft& draft) {
 
 Status verify_generation(const RecoveryDraft& draft) {
   const std::optional<GenerationStart> start = draft.generation ? std::optional(draft.generation->start) : std::nullopt;
-  const auto expected = derive_generation_start(
-      draft.get_reported(),
-      start ? GenerationChoices{std::min(start->placeholder_count, placeholder_count_max), start->kept_tip.ordering_id,
-                                /*declares_loss=*/start->generation.lock_height == 0}
-            : GenerationChoices());
+  GenerationChoices choices;
+  if (start) {
+    choices = {.kept_ordering_id = start->kept_tip.ordering_id, .declares_loss = start->generation.lock_height == 0};
+    if (!start->generation.suspends_openings) {
+      choices.placeholder_count = std::min(start->placeholder_count, placeholder_count_max);
+    }
+  }
+  const auto expected = derive_generation_start(draft.get_reported(), choices);
   PROOFLEDGER_RETURN_IF_ERROR(expected);
   if (start != *expected) {
     return make_error("recovery_invalid", "generation is {}, and the reports give {}", start ? "set" : "missing",

@@ -1,6 +1,5 @@
 #include "governance/recovery_generation.hpp"
 
-#include <cmath>
 #include <map>
 #include <ranges>
 
@@ -8,15 +7,6 @@
 
 namespace proofledger {
 namespace {
-
-// The terms of the default placeholder count. The last two grow with the age of the restored state, so that a second
-// restore of one backup also skips the accounts that were opened after the first. See
-// journal/decisions/consensus/generations.md.
-constexpr uint64_t placeholder_count_min = uint64_t{1} << 16;
-constexpr uint64_t accounts_per_placeholder = 8;
-constexpr uint64_t milliseconds_per_placeholder = 100;
-constexpr double placeholders_per_root_millisecond = 100;
-constexpr uint64_t age_placeholder_count_max = uint64_t{1} << 21;
 
 struct ReportedBlock {
   BlockKey parent;
@@ -81,21 +71,43 @@ BlockReference find_highest_final_block(const ReportedRecovery& reported) {
   return highest;
 }
 
-uint32_t derive_placeholder_count(const ReportedRecovery& reported) {
-  uint64_t account_count = 0;
-  uint64_t final_time_ms = 0;
+size_t count_holders(const ChainContext& chain) {
+  return static_cast<size_t>(std::ranges::count(chain.membership.producers, false, &ProducerMember::is_vacant));
+}
+
+/// Returns the highest value of `field` that over a third of the holders reach, so that no liar can raise it, or 0.
+template <typename Value>
+Value find_confirmed_value(const ReportedRecovery& reported, Value HolderInventory::* field) {
+  std::vector<Value> values;
   for (const auto& [report, signature] : reported.reports) {
-    account_count = std::max<uint64_t>(account_count, report.state.holder.account_count);
-    final_time_ms = std::max(final_time_ms, report.state.holder.final_timestamp_ms);
+    if (report.node.role == NodeRole::producer) values.push_back(report.state.holder.*field);
   }
-  const uint64_t time_ms = reported.recovery.view_floor * milliseconds_per_view;
-  const uint64_t age_ms = time_ms - std::min(time_ms, final_time_ms);
-  const uint64_t age_count =
-      (age_ms / milliseconds_per_placeholder) +
-      static_cast<uint64_t>(placeholders_per_root_millisecond * std::sqrt(static_cast<double>(age_ms)));
-  const uint64_t count = placeholder_count_min + (account_count / accounts_per_placeholder) +
-                         std::min(age_count, std::max(age_placeholder_count_max, account_count));
-  return static_cast<uint32_t>(std::min<uint64_t>(count, placeholder_count_max));
+  std::ranges::sort(values, std::greater());
+  const size_t faulty_count = (count_holders(reported.chain) - 1) / 3;
+  return faulty_count < values.size() ? values[faulty_count] : 0;
+}
+
+bool are_openings_suspended(const ReportedRecovery& reported) {
+  return std::ranges::any_of(reported.reports, [](const SignedReport& signed_report) {
+    return signed_report.report.state.holder.are_openings_suspended;
+  });
+}
+
+bool is_chain_running(const ReportedRecovery& reported) {
+  return reported.chain.is_quorum(sum_voting_stake(reported));
+}
+
+/// Returns true if a block without a certificate may be a fork that a lost final block replaced. A quorum of validators
+/// that still vote knows every final block.
+bool may_keep_abandoned_blocks(const ReportedRecovery& reported) {
+  return are_witnesses_missing(reported) && !is_chain_running(reported);
+}
+
+/// Extends the retired accounts of `generation` to all that exist at its start, from `first_account` on.
+void retire_accounts(Generation& generation, uint32_t first_account) {
+  if (generation.retired_account_count != 0 && generation.first_retired_account <= first_account) return;
+  generation.first_retired_account = first_account;
+  generation.retired_account_count = UINT32_MAX;
 }
 
 // The kept chain has at least the accounts of any honest holder's finalized state.
@@ -124,11 +136,11 @@ std::vector<GenerationStart> list_pending_starts(const ReportedRecovery& reporte
     finalized_number = std::max(finalized_number, inventory.finalized_generation);
     if (inventory.pending_start) operations.push_back(*inventory.pending_start);
   }
-  const auto holder_count = std::ranges::count(chain.membership.producers, false, &ProducerMember::is_vacant);
   std::vector<GenerationStart> starts;
   for (const StartGeneration& operation : operations) {
     if (operation.start.generation.number > finalized_number &&
-        (3 * std::ranges::count(operations, operation.start, &StartGeneration::start) > holder_count ||
+        (std::cmp_greater(3 * std::ranges::count(operations, operation.start, &StartGeneration::start),
+                          count_holders(chain)) ||
          verify_generation_start(chain.chain_id, chain.membership, operation))) {
       starts.push_back(operation.start);
     }
@@ -147,6 +159,27 @@ StoredChain describe_chain(const ReportedBlocks& blocks, const BlockKey& tip, co
 }
 
 }  // namespace
+
+uint64_t sum_voting_stake(const ReportedRecovery& reported) {
+  uint64_t stake = 0;
+  for (const auto& [report, signature] : reported.reports) {
+    if (report.node.role == NodeRole::validator && !report.state.is_abstaining) {
+      stake += reported.chain.membership.validators[report.node.index].stake;
+    }
+  }
+  return stake;
+}
+
+bool may_retire_final_accounts(const ReportedRecovery& reported) {
+  const Height state_height = find_confirmed_value(reported, &HolderInventory::state_height);
+  const uint32_t account_count = find_confirmed_value(reported, &HolderInventory::account_count);
+  return may_keep_abandoned_blocks(reported) &&
+         std::ranges::any_of(reported.reports, [&](const SignedReport& signed_report) {
+           const StateReport& report = signed_report.report;
+           return report.node.role == NodeRole::producer &&
+                  (report.state.final_height > state_height || report.state.holder.account_count > account_count);
+         });
+}
 
 uint64_t sum_witness_stake(const ReportedRecovery& reported) {
   View last_vote_view = 0;
@@ -170,20 +203,37 @@ bool are_witnesses_missing(const ReportedRecovery& reported) {
 Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRecovery& reported,
                                                                const GenerationChoices& choices) {
   const std::vector<GenerationStart> pending_starts = list_pending_starts(reported);
-  if (!choices.declares_loss && !are_witnesses_missing(reported) && pending_starts.empty()) return std::nullopt;
+  const bool is_new_loss = choices.declares_loss || are_witnesses_missing(reported);
+  const bool has_id_bound = choices.placeholder_count || choices.highest_account_id;
+  const bool resumes_openings = has_id_bound && are_openings_suspended(reported);
+  if (!is_new_loss && !resumes_openings && pending_starts.empty()) return std::nullopt;
   const Result<BlockKey> kept_tip = select_kept_tip(reported, choices.kept_ordering_id);
   PROOFLEDGER_RETURN_IF_ERROR(kept_tip);
   const BlockReference final_block =
       choices.declares_loss ? make_reference(reported.chain.genesis_header) : find_highest_final_block(reported);
-  GenerationStart start{.generation = {.lock_height = final_block.height, .lock_header_hash = final_block.header_hash},
-                        .placeholder_count = derive_placeholder_count(reported),
+  GenerationStart start{.generation = {.number = reported.recovery.view_floor,
+                                       .lock_height = final_block.height,
+                                       .lock_header_hash = final_block.header_hash,
+                                       .suspends_openings = is_new_loss,
+                                       .keeps_certificates = pending_starts.empty() && is_chain_running(reported)},
                         .kept_tip = *kept_tip};
-  // This start replaces the pending ones, so it must declare their losses too.
-  for (const GenerationStart& pending : pending_starts) {
-    if (pending.generation.lock_height < start.generation.lock_height) start.generation = pending.generation;
-    start.placeholder_count = std::max(start.placeholder_count, pending.placeholder_count);
+  Generation& generation = start.generation;
+  if (may_keep_abandoned_blocks(reported)) {
+    retire_accounts(generation, std::max(find_confirmed_value(reported, &HolderInventory::account_count),
+                                         reported.chain.genesis.account_count));
   }
-  start.generation.number = reported.recovery.view_floor;
+  // This start replaces the pending ones, so it must declare their losses too.
+  for (const auto& [pending, placeholder_count, pending_tip] : pending_starts) {
+    if (pending.lock_height < generation.lock_height) {
+      generation.lock_height = pending.lock_height;
+      generation.lock_header_hash = pending.lock_header_hash;
+    }
+    if (pending.retired_account_count != 0) retire_accounts(generation, pending.first_retired_account);
+    generation.suspends_openings |= pending.suspends_openings;
+    generation.keeps_certificates |= pending.keeps_certificates;
+    start.placeholder_count = std::max(start.placeholder_count, placeholder_count);
+  }
+  if (has_id_bound) generation.suspends_openings = false;
   start.placeholder_count = choices.placeholder_count.value_or(start.placeholder_count);
   if (choices.highest_account_id) {
     const Result<uint32_t> missing_count = count_missing_accounts(reported, *choices.highest_account_id);

@@ -16,7 +16,8 @@ struct ReportedRecovery {
   std::span<const SignedReport> reports;
 };
 
-/// What the drafter may choose. The defaults follow from the reports.
+/// What the drafter may choose. No report bounds the ids that lost blocks issued, so a generation suspends openings
+/// unless placeholder_count or highest_account_id is set.
 struct GenerationChoices {
   std::optional<uint32_t> placeholder_count;
   /// Of the recovery's locked block, or of a stored block above it.
@@ -36,12 +37,17 @@ struct StoredChain {
   std::set<NodeId> holders;
 };
 
-/// See RecoveryReview::witness_stake.
+/// See the members of RecoveryReview.
+uint64_t sum_voting_stake(const ReportedRecovery& reported);
 uint64_t sum_witness_stake(const ReportedRecovery& reported);
 /// Returns true if the recovery names a process, and the reports do not prove that its lock covers every final block.
 bool are_witnesses_missing(const ReportedRecovery& reported);
 
-/// Returns nothing unless witnesses are missing, an earlier generation is pending, or choices.declares_loss is set.
+/// Returns true if the generation retires accounts from a state below the final height of some holder.
+bool may_retire_final_accounts(const ReportedRecovery& reported);
+
+/// Returns nothing unless witnesses are missing, an earlier generation is pending, choices.declares_loss is set, or
+/// `choices` let suspended openings resume.
 Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRecovery& reported,
                                                                const GenerationChoices& choices);
 

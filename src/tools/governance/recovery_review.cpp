@@ -17,13 +17,11 @@ constexpr size_t listed_name_count_max = 10;
 
 void count_stake(const RecoveryDraft& draft, RecoveryReview& review) {
   review.witness_stake = sum_witness_stake(draft.get_reported());
+  review.voting_stake = sum_voting_stake(draft.get_reported());
   for (const auto& [report, signature] : draft.reports) {
-    if (report.node.role != NodeRole::validator) continue;
-    const uint64_t stake = draft.chain->membership.validators[report.node.index].stake;
-    if (!report.state.is_abstaining) {
-      review.voting_stake += stake;
-    } else if (std::ranges::binary_search(draft.get_recovery().process_ids, report.process_id)) {
-      review.named_stake += stake;
+    if (report.node.role == NodeRole::validator && report.state.is_abstaining &&
+        std::ranges::binary_search(draft.get_recovery().process_ids, report.process_id)) {
+      review.named_stake += draft.chain->membership.validators[report.node.index].stake;
     }
   }
 }
@@ -82,6 +80,13 @@ void add_stored_block_warnings(const RecoveryDraft& draft, RecoveryReview& revie
         {"blocks_unlisted", fmt::format("{} had not read their blocks yet, or have over {} above their final height. "
                                         "The recovery keeps only listed blocks; draft with more --survey-seconds.",
                                         format_names(names), stored_block_count_max)});
+  }
+  if (may_retire_final_accounts(draft.get_reported())) {
+    review.warnings.push_back(
+        {"state_outdated",
+         fmt::format("At most a third of the holders have executed all final blocks, so the wallets from id {} on, "
+                     "which the generation retires for ever, may include final ones. Draft with more --survey-seconds.",
+                     draft.generation->start.generation.first_retired_account)});
   }
   const BlockKey& kept_tip = draft.generation->start.kept_tip;
   review.kept_chain = describe_kept_chain(draft.get_reported(), kept_tip);

@@ -2,9 +2,11 @@ from definitions import Mutation, Test, disable_condition, make_scenario
 
 GUARD = "src/full_node/producer/generation_guard.cpp"
 RULES = "src/state_machine/ledger/generation_rules.cpp"
+TRANSITION = "src/state_machine/ledger/transition.cpp"
 DRAFT = "src/tools/governance/recovery_generation.cpp"
 LYING_LEADER = make_scenario("GenerationScenarioTest.LyingLeaderNeitherPaysBeforeTheGenerationNorDropsKeptBlocks")
 OLD_CUSTODY = make_scenario("GenerationScenarioTest.CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks")
+RETIRED_ACCOUNT = Test("ledger_tests", "GenerationTest.RetiredAccountPaysAndIsNeverPaid")
 VALID_START = Test("ledger_tests", "GenerationTest.StartNeedsGovernanceAHigherNumberAndABlockOfItsOwn")
 
 MUTATIONS = [
@@ -35,5 +37,18 @@ MUTATIONS = [
              "verify_generation_start(context.chain_id, *context.membership, *operation)", "true", [VALID_START]),
     Mutation("generation-starts-twice", RULES, "start.generation.number > registry.get_generation()",
              "start.generation.number >= registry.get_generation()", [VALID_START]),
+    Mutation("retired-account-is-paid", TRANSITION, "state.registry.is_retired(*posting.credited_account)", "false",
+             [RETIRED_ACCOUNT]),
+    Mutation("retired-account-gets-a-role", TRANSITION, "std::ranges::none_of(delta.grants, is_retired)",
+             "(std::ranges::none_of(delta.grants, is_retired) || true)", [RETIRED_ACCOUNT]),
+    disable_condition("suspended-openings-apply", TRANSITION, "state.registry.are_openings_suspended()",
+                      [Test("ledger_tests", "GenerationTest.OpeningsStaySuspendedUntilALaterGeneration")]),
+    Mutation("restore-does-not-suspend-openings", DRAFT, ".suspends_openings = is_new_loss",
+             ".suspends_openings = false",
+             [Test("governance_tests",
+                   "GenerationDraftTest.EachRestoreSuspendsOpeningsUnlessItHasTheHighestAccountId")]),
+    Mutation("one-holder-confirms-accounts", DRAFT, "values[faulty_count]", "values[0]",
+             [Test("governance_tests",
+                   "GenerationDraftTest.GenerationRetiresTheAccountsAboveTheFinalStateOfOverAThirdOfTheHolders")]),
     disable_condition("generation-shares-its-block", RULES, "descriptor.transaction_count != 1", [VALID_START]),
 ]

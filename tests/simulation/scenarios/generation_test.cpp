@@ -59,7 +59,10 @@ class GenerationScenarioTest : public LoadedClusterTest {
     cluster.finish();
     const LedgerChecker& ledger = cluster.get_checker().get_ledger();
     const GenerationStart& start = draft.generation.value().start;
-    EXPECT_THAT(ledger.get_model().get_registry().generations, ElementsAre(start.generation));
+    // The kept blocks open no account.
+    Generation expected = start.generation;
+    expected.retired_account_count = 0;
+    EXPECT_THAT(ledger.get_model().get_registry().generations, ElementsAre(expected));
     EXPECT_EQ(ledger.get_header(start.kept_tip.height).ordering_id, start.kept_tip.ordering_id);
     const BlockHeader& header = ledger.get_header(start.kept_tip.height + 1);
     EXPECT_EQ(header.transaction_count, 1U);
