@@ -1,7 +1,6 @@
 """A signed recovery with a generation is applied after a membership change."""
 
 from harness import ClusterTestCase, poll_until, run_command
-from known_failure import expect_known_failure
 
 
 class OutdatedGenerationTest(ClusterTestCase):
@@ -14,5 +13,4 @@ class OutdatedGenerationTest(ClusterTestCase):
 
         self.assert_error(cluster.run_command("recovery", "apply", path, expected_exit_code=1), "recovery_outdated")
         generation = poll_until(lambda: cluster.fetch_node_status("producer-0")["generation"], 10)
-        with expect_known_failure("apply sends the generation before it compares the epochs"):
-            self.assertEqual(generation, 0)
+        self.assertEqual(generation, 0)

@@ -14,9 +14,9 @@ class GenerationIgnorer final : public ForwardingTransport {
     if (channel == Channel::ordering && has_alternative_tag<OrderingMessage, StartGeneration>(message)) return {};
     const auto halt_message =
         channel == Channel::membership ? decode_alternative<MembershipMessage, HaltMessage>(message) : std::nullopt;
-    const auto* operation = halt_message ? std::get_if<StartGeneration>(&*halt_message) : nullptr;
-    if (operation == nullptr) return ForwardingTransport::on_message(peer, channel, message);
-    send(peer, channel, encode_halt_message(GenerationAnnouncement{operation->start.generation.number}));
+    const auto* request = halt_message ? std::get_if<GenerationRequest>(&*halt_message) : nullptr;
+    if (request == nullptr) return ForwardingTransport::on_message(peer, channel, message);
+    send(peer, channel, encode_halt_message(GenerationAnnouncement{request->operation.start.generation.number}));
     return {};
   }
 };

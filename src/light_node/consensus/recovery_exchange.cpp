@@ -25,8 +25,9 @@ Status RecoveryExchange::handle_message(NodeId peer, const HaltMessage& message)
                                  handle_announcement(peer, announcement);
                                  return Status();
                                },
-                               [&](const StartGeneration& operation) {
-                                 const uint64_t number = dependencies_.engine.adopt_generation_start(operation);
+                               [&](const GenerationRequest& request) {
+                                 if (request.recovery_epoch < dependencies_.chain->membership.epoch) return Status();
+                                 const uint64_t number = dependencies_.engine.adopt_generation_start(request.operation);
                                  send_message(peer, encode_halt_message(GenerationAnnouncement{number}));
                                  return Status();
                                },

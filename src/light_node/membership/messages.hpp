@@ -26,12 +26,18 @@ struct RecoveryAnnouncement {
   View view_floor = 0;
 };
 
-/// A holder's answer to a client's StartGeneration: the highest generation number that it has synced or finalized.
+/// A client's request to adopt the start of a recovery's generation. A holder in a later epoch ignores `operation`.
+struct GenerationRequest {
+  Epoch recovery_epoch = 0;
+  StartGeneration operation;
+};
+
+/// A holder's answer to a GenerationRequest: the highest generation number that it has synced or finalized.
 struct GenerationAnnouncement {
   uint64_t number = 0;
 };
 
-using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery, StartGeneration,
+using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery, GenerationRequest,
                                  GenerationAnnouncement>;
 using MembershipMessage = std::variant<EpochStatus, HandoverBatch, HaltMessage>;
 

@@ -52,7 +52,7 @@ void RecoveryClient::start_application(const RecoveryDraft& draft, Duration time
       Application{.signed_recovery = draft.signed_recovery, .on_done = std::move(on_done), .start_time = now};
   if (!draft.generation) return broadcast_request(draft.signed_recovery);
   application_->generation_numbers.emplace();
-  broadcast_request(*draft.generation);
+  broadcast_request(GenerationRequest{draft.get_recovery().lock.vote.epoch, *draft.generation});
 }
 
 void RecoveryClient::on_connected(NodeId peer) {
