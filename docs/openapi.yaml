@@ -548,7 +548,7 @@ paths:
       parameters:
         - {name: height, in: path, required: true, schema: {$ref: "#/components/schemas/Height"}}
         - {name: allow_stale, in: query, schema: {type: boolean},
-           description: "If true, a node that is not serving answers from its disk too."}
+           description: "If true, a node that is not serving answers from its disk too, and a validator above its `finalized_height`."}
       responses:
         "200":
           description: The header and its hash.

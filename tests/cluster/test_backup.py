@@ -56,7 +56,7 @@ class BackupTest(ClusterTestCase):
 
     def test_restored_validator_has_no_voting_record_and_rejoins(self):
         self.assertEqual(self.back_up("validator-2", "validator")["excluded_files"],
-                         ["voting-record", "voting-start-id"])
+                         ["confirmed-height", "voting-record", "voting-start-id"])
         self.erase_node("validator-2")
         self.cluster.run_command("restore", self.get_path("validator"), node="validator-2")
         self.cluster.restart_node("validator-2")

@@ -39,6 +39,7 @@ class UnreadableSectorTest(ClusterTestCase):
         self.cluster.kill_node("validator-0")
         self.assert_payment_applies(self.cluster)
         for path in (self.get_data_directory(VALIDATOR) / "voting-start-id",
+                     self.get_data_directory(VALIDATOR) / "confirmed-height",
                      self.cluster.directory / f"keys/{VALIDATOR}.key.start-id"):
             self.cluster.kill_node(VALIDATOR)
             self.assert_node_starts(VALIDATOR, path, 0)

@@ -102,7 +102,7 @@ class DaemonTest : public testing::Test {
   static constexpr NodeId self = make_validator_id(0);
   const LoopbackChain loopback{{.relay_indexes = {0}}};
   const ChainContext& chain = loopback.get_context();
-  const std::vector<BlockHeader> headers = make_test_headers(chain.genesis_header, 2);
+  const std::vector<BlockHeader> headers = make_test_headers(chain.genesis_header, 3);
   const LoopbackSocket http_port = LoopbackSocket::reserve_port();
   const TemporaryDirectory directory;
   const std::filesystem::path config_path = directory.get_path() / "node.toml";
@@ -150,6 +150,8 @@ TEST_F(DaemonTest, ServesEndpointsUntilSigterm) {
   EXPECT_THAT(get_response("/v1/blocks/2").body, HasSubstr(R"("state_root":")" + format_hex(headers[1].state_root)));
   EXPECT_THAT(get_response("/v1/blocks/0").body, HasSubstr(R"("height":0)"));
   EXPECT_EQ(get_response("/v1/blocks/3").status, 404);
+  EXPECT_EQ(get_response("/v1/blocks/3?allow_stale=true").status, 200);
+  EXPECT_EQ(get_response("/v1/blocks/4?allow_stale=true").status, 404);
   EXPECT_EQ(get_response("/v1/blocks/-1").status, 400);
   EXPECT_EQ(get_response("/v1/extra").body, "extra");
   EXPECT_EQ(get_response("/v1/other").status, 404);

@@ -95,7 +95,7 @@ bool ConsensusCluster::wait_until_final(Duration timeout) {
   const auto is_final = [&](const SimulatedHost* host) {
     if (!host->is_running() || ignored_nodes.contains(host->get_id())) return true;
     const NodeStatus status = get_status(host->get_id());
-    return status.is_ready && status.numbers.at("finalized_height") == ledger.get_height();
+    return status.is_ready && status.numbers.at("last_header_height") == ledger.get_height();
   };
   for (const TimePoint deadline = simulator.get_time() + timeout; simulator.get_time() < deadline;) {
     simulator.run_for(10ms);
@@ -107,7 +107,7 @@ bool ConsensusCluster::wait_until_final(Duration timeout) {
 Height ConsensusCluster::get_highest_final_height() const {
   Height height = 0;
   for (const SimulatedHost* host : simulator.get_hosts()) {
-    if (host->is_running()) height = std::max(height, get_number(host->get_id(), "finalized_height"));
+    if (host->is_running()) height = std::max(height, get_number(host->get_id(), "last_header_height"));
   }
   return height;
 }

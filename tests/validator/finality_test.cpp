@@ -62,7 +62,7 @@ TEST(FinalityTest, ValidatorCatchesUpOverThousandsOfBlocks) {
   cluster.simulator.get_network().isolate({&cluster.get_validator_host(0)});
   cluster.add_blocks(3000);
   cluster.simulator.run_for(5s);
-  EXPECT_EQ(cluster.get_number(first_validator, "finalized_height"), 0);
+  EXPECT_EQ(cluster.get_number(first_validator, "last_header_height"), 0);
   // One of its two upstreams serves nothing.
   cluster.filters[make_producer_id(1)] = [](NodeId, const ConsensusMessage& message) {
     return !std::holds_alternative<FinalityProof>(message) && !std::holds_alternative<HeaderResponse>(message);

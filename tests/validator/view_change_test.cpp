@@ -323,7 +323,7 @@ TEST_F(ViewChangeTest, NewLeaderRetriesWithTheValidatorsLock) {
   };
   cluster.add_blocks(1);
   ASSERT_TRUE(cluster.simulator.run_until(
-      [&] { return cluster.get_number(make_validator_id(0), "finalized_height") == 3; }, 200ms));
+      [&] { return cluster.get_number(make_validator_id(0), "last_header_height") == 3; }, 200ms));
   ASSERT_EQ(cluster.get_number(make_producer_id(1), "certified_height"), 2);
   cluster.get_producer_host(0).crash();
   EXPECT_TRUE(cluster.wait_until_final(500ms));

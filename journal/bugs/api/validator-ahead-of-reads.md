@@ -29,11 +29,23 @@ Of 148 other tests of validators, reads, partitions, rollbacks and recoveries, `
 
 So a fix of `finalized_height` alone is possible, with a protocol change. The two runs above rule one out for every report that rests on the certificate alone.
 
-**Fix.** The reader supplies what the holders cannot know. The C++ client accepts no answer about the current state below a header that it has verified, as the SDK already did, or below
+**Fix for a reader that has the certificate.** The reader supplies what the holders cannot know. The C++ client accepts no answer about the current state below a header that it has verified, as the SDK already did, or below
 `read_height_min`. It asks again until its timeout. Every such answer states its height, so this needs no message, and costs receipts and validators nothing. Before, only `Wallet` checked its own
-heights, and `Client` returned any valid old proof. The validator keeps `finalized_height`: the block is final, and status and `/v1/blocks` are the same interface on every node. Hiding or renaming
-that field would leave the certificate visible, with the same stale read.
+heights, and `Client` returned any valid old proof.
 
-**Test.** `ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyingLeader` and `ClientQueries.AcceptsNoStateBelowAVerifiedHeader` cover the fix. For a reader that passes nothing, `CurrentReadTest.ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal` is expected to fail.
+**Fix for validators.** That left a user who only reads a validator's status. So the second attempt came back in a cheaper form. Each holder signs its final height in the `ProducerStatus` that it already
+sends. Once a second, the leader's heartbeat carries the signatures of a release quorum, and a validator's `finalized_height` and `/v1/blocks` stay at or below the lowest. A release quorum and a read quorum
+share an honest holder, which reports at least that height.
+
+| Objection to the prototype | Now |
+|---|---|
+| A new message, and a check for each holder and certificate | No new message. With 16 holders, 11 signatures of 76 bytes a second: 7 kbit/s on each link, by calculation, whatever the load. With 4 holders at 20 blocks a second, `ValidatorTrafficTest` counted 82,064 bytes a second to each validator instead of 81,592. |
+| Height 0 after a restart | The file `confirmed-height`. It is never synced, because a lower height is safe. |
+| `recovery draft`, `audit` and `diagnose` need the true height | They read `stored_final_height`, `last_header_height` and `allow_stale=true`, which are unchanged. |
+
+The cost is that a validator's `finalized_height` is up to about a second old, and stays behind while the leader withholds the signatures or a release quorum is down. Signing the height into custody
+attestations would need no further signature, but 8 signers of 16 meet a read quorum in only 3 holders, and an idle chain would confirm a block only with the next.
+
+**Test.** `ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyingLeader` and `ClientQueries.AcceptsNoStateBelowAVerifiedHeader` cover the first fix, and `CurrentReadTest.ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal` the second.
 It stops the honest holders' verification at the event that sends the certificate, on an idle chain, and asserts that none has the block after the read. So the
-order of events does not depend on the schedule: it failed as expected with each of 100 seeds. The same steps with an honest leader passed with all of them.
+order of events does not depend on the schedule: before the fix, it failed with each of 100 seeds. The same steps with an honest leader passed with all of them.

@@ -12,6 +12,8 @@ constexpr Duration challenge_interval_min = 250ms;
 /// Keeps one stalled round from delaying the next proposals.
 constexpr Duration round_duration_max = 400ms;
 constexpr Duration idle_heartbeat_interval = 500ms;
+/// With 16 holders, the confirmations take 7 kbit/s on each link.
+constexpr Duration confirmation_interval = 1s;
 /// A ballot that is open for longer, and for half as long again as a usual round, gets a tally in each heartbeat, which
 /// makes nodes fetch and send again.
 constexpr Duration slow_ballot_age = 300ms;
@@ -208,6 +210,10 @@ std::optional<TimePoint> Leader::propose() {
   return now + context.settings.proposal_interval_min;
 }
 
+void Leader::set_confirmation(uint32_t holder_index, const FinalityConfirmation& confirmation) {
+  confirmations_[holder_index] = confirmation;
+}
+
 void Leader::send_heartbeat() {
   ConsensusContext& context = dependencies_.context;
   const TimePoint now = context.get_time();
@@ -232,6 +238,11 @@ void Leader::send_heartbeat() {
   }
 
   if (uses_hubs) heartbeat.hubs = context.hub_selector.select_hubs(dependencies_.follower.get_hubs());
+  if (now >= confirmation_time_ + confirmation_interval) {
+    for (const auto& [holder_index, confirmation] : confirmations_) heartbeat.confirmations.push_back(confirmation);
+    heartbeat.confirmations = select_confirmation_quorum(context.chain, view_, std::move(heartbeat.confirmations));
+    if (!heartbeat.confirmations.empty()) confirmation_time_ = now;
+  }
   heartbeat_time_ = now;
   heartbeat.sequence = ++heartbeat_sequence_;
   for (Tally& tally : heartbeat.tallies) tally.counted = aggregator.get_counted_signers(tally.digest);

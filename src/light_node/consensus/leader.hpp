@@ -28,6 +28,8 @@ class Leader {
   void add_certificate(const QuorumCertificate& certificate);
   /// Ignores an endorsement of any Join but the latest. Fails if the signature is invalid.
   Status add_endorsement(const EndorsedJoin& endorsed_join);
+  /// Replaces the holder's earlier one. Its signature is checked only when a heartbeat needs it.
+  void set_confirmation(uint32_t holder_index, const FinalityConfirmation& confirmation);
   /// Sends whatever is due. Returns when to call again, if that is before the next periodic call.
   std::optional<TimePoint> advance();
 
@@ -77,6 +79,9 @@ class Leader {
   std::map<Hash, TimePoint> ballot_times_;
   uint64_t heartbeat_sequence_ = 0;
   TimePoint heartbeat_time_ = TimePoint::min();
+  /// By the holder that sent it.
+  std::map<uint32_t, FinalityConfirmation> confirmations_;
+  TimePoint confirmation_time_ = TimePoint::min();
 };
 
 }  // namespace proofledger

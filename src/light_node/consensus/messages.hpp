@@ -8,6 +8,7 @@
 #include "chain/block_link.hpp"
 #include "chain/lock_proof.hpp"
 #include "chain/vote_tips.hpp"
+#include "consensus/finality_confirmation.hpp"
 #include "consensus/join_endorsement.hpp"
 #include "overlay/messages.hpp"
 #include "proof/proof.hpp"
@@ -154,6 +155,8 @@ struct Heartbeat {
   HubList hubs;
   /// Provisional sums suffice, so forwarders need not verify votes. See VoteAggregator::set_verification_deferred().
   bool defers_verification = false;
+  /// Of a release quorum, about once a second, and otherwise empty.
+  std::vector<FinalityConfirmation> confirmations;
 };
 
 struct SignedHeartbeat {
@@ -198,6 +201,8 @@ struct ProducerStatus {
   std::optional<EndorsedJoin> endorsed_join;
   /// The latest one, for a producer that has just become the leader or has missed it.
   Acknowledgement acknowledgement;
+  /// Of the sender's final height, in `view`.
+  FinalityConfirmation confirmation;
 };
 
 inline constexpr size_t header_response_count_max = 256;

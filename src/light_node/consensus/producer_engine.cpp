@@ -287,6 +287,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     }
     if (status.endorsed_join) PROOFLEDGER_RETURN_IF_ERROR(add_endorsement(*status.endorsed_join));
     PROOFLEDGER_RETURN_IF_ERROR(on_acknowledgement(peer, status.acknowledgement));
+    if (leader_) leader_->set_confirmation(peer.index, status.confirmation);
     request_missed_state(peer, status.state);
     if (status.view_request || !status.is_leading || status.is_draining) update_engine();
     return {};
@@ -526,15 +527,18 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   ProducerStatus make_status() const {
-    return {.view = entered_view_,
-            .is_leading = leader_.has_value(),
-            .refused_view = pacemaker_.get_refused_view(),
-            .view_request = pacemaker_.get_own_request(),
-            .state = follower_.get_sync_state(),
-            .overdue_challenges = challenge_monitor_.list_challenges(),
-            .is_draining = pacemaker_.is_draining(),
-            .endorsed_join = endorsed_join_,
-            .acknowledgement = make_acknowledgement()};
+    return {
+        .view = entered_view_,
+        .is_leading = leader_.has_value(),
+        .refused_view = pacemaker_.get_refused_view(),
+        .view_request = pacemaker_.get_own_request(),
+        .state = follower_.get_sync_state(),
+        .overdue_challenges = challenge_monitor_.list_challenges(),
+        .is_draining = pacemaker_.is_draining(),
+        .endorsed_join = endorsed_join_,
+        .acknowledgement = make_acknowledgement(),
+        .confirmation = sign_finality_confirmation(context_.chain, entered_view_, context_.self.index,
+                                                   follower_.get_headers().get_final_header().height, identity_key_)};
   }
 
   void send_status() {
@@ -543,6 +547,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     next_status_time_ = context_.get_time() + (leader_ ? tick_interval * 4 / 5 : status_interval);
     sent_request_ = pacemaker_.get_own_request();
     ProducerStatus status = make_status();
+    if (leader_) leader_->set_confirmation(context_.self.index, status.confirmation);
     if (context_.get_time() >= next_voter_report_time_) {
       next_voter_report_time_ = context_.get_time() + voter_report_interval;
       status.voters = follower_.get_aggregator().get_participation().get_local_voters(context_.get_time());

@@ -57,7 +57,7 @@ const std::vector<CatalogEntry> catalog{
     {"proven_height", "Highest proven block"},
     {"certified_height", "Highest block with a quorum certificate"},
     {"certified_round", "Round of the highest quorum certificate"},
-    {"finalized_height", "Highest final block"},
+    {"finalized_height", "Highest final block; at a validator, the highest that the holders have confirmed"},
     {"indexed_height", "Highest block in the outcome index"},
     {"snapshot_height", "Height of the newest snapshot"},
     {"history_height", "Height up to which the stored history is complete"},

@@ -91,6 +91,12 @@ void NodeEndpoints::read_block(std::string_view height_text, bool allows_stale, 
   if (header_store == nullptr) {
     return respond(make_problem_response(404, {"not_found", "this node keeps no block headers"}, false));
   }
+  // A validator stores final headers that reads at the holders may still omit.
+  if (const auto shown = status.numbers.find("finalized_height"); dependencies_.self.role == NodeRole::validator &&
+                                                                  !allows_stale && shown != status.numbers.end() &&
+                                                                  *height > shown->second) {
+    return respond(make_not_final_response(*height));
+  }
   if (queued_read_count_ >= queued_read_count_max) {
     return respond(make_problem_response(503, {"overloaded", "too many header reads are in progress"}, true));
   }

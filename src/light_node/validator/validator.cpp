@@ -5,6 +5,7 @@
 #include "overlay/probe_scheduler.hpp"
 #include "overlay/standby_selector.hpp"
 #include "storage/stored_finality.hpp"
+#include "validator/confirmed_height.hpp"
 #include "validator/voter.hpp"
 
 namespace proofledger {
@@ -52,6 +53,7 @@ struct ValidatorStores {
   std::unique_ptr<HandoverStore> handovers;
   std::unique_ptr<HeaderStore> headers;
   std::unique_ptr<VotingRecordFile> record_file;
+  std::unique_ptr<ConfirmedHeight> confirmed_height;
 };
 
 /// A validator during one epoch.
@@ -61,6 +63,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
                   const ValidatorStores& stores, Callback on_finalized)
       : context_(runtime, epoch, options.consensus, make_validator_id(options.validator_index)),
         on_finalized_(std::move(on_finalized)),
+        confirmed_height_(*stores.confirmed_height),
         verifier_(create_proof_verifier(context_.chain, runtime.cpu_burner)),
         follower_(context_, *verifier_, *stores.headers, *this),
         upstreams_(runtime, context_.chain, context_.topology, context_.links, options.validator_index,
@@ -94,6 +97,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
       status.is_restoring_history = std::exchange(status.is_ready, false);
     }
     follower_.add_status(status);
+    status.numbers["finalized_height"] = confirmed_height_.get_height();
     voter_.add_status(status);
     status.numbers["upstream_count"] = context_.links.get_upstreams().size();
     status.numbers["fallbacks_total"] = upstreams_.get_fallback_count();
@@ -160,6 +164,11 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   void on_heartbeat(const Heartbeat& heartbeat) override {
     update_hub_link(heartbeat);
+    const Height final_height = follower_.get_headers().get_final_header().height;
+    if (confirmed_height_.get_height() < final_height) {
+      confirmed_height_.raise_height(
+          std::min(final_height, find_confirmed_height(context_.chain, heartbeat.view, heartbeat.confirmations)));
+    }
     voter_.handle_tallies(heartbeat.tallies);
     if (!follower_.is_first_process() && !follower_.get_challenge().is_covered() && heartbeat.tallies.empty() &&
         context_.get_time() >= challenge_path_time_ + challenge_timeout + context_.estimate_relay_delay()) {
@@ -278,6 +287,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   ConsensusContext context_;
   Callback on_finalized_;
+  ConfirmedHeight& confirmed_height_;
   std::unique_ptr<ProofVerifier> verifier_;
   Follower follower_;
   UpstreamSelector upstreams_;
@@ -384,8 +394,11 @@ Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, con
                                         options.consensus.header_segment_height_count);
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
   if (options.consensus.header_retention_count == 0) check_segment_ends(**header_store);
-  return std::make_unique<ValidatorNode>(
-      runtime, options, ValidatorStores{std::move(*handover_store), std::move(*header_store), std::move(*record_file)});
+  auto confirmed_height = std::make_unique<ConfirmedHeight>(runtime, options.data_directory / "confirmed-height",
+                                                            chain.chain_id, (*header_store)->get_last_header().height);
+  return std::make_unique<ValidatorNode>(runtime, options,
+                                         ValidatorStores{std::move(*handover_store), std::move(*header_store),
+                                                         std::move(*record_file), std::move(confirmed_height)});
 }
 
 }  // namespace proofledger

@@ -102,8 +102,8 @@ class CurrentReadTest : public LoadedClusterTest {
       for (SimulatedHost* host : followers) host->settings.job_duration = {60s, 60s};
     });
     cluster.wait_until(
-        "a validator shows the block as final",
-        [&] { return get_validator(0).get_number("finalized_height") >= height; }, 1s);
+        "a validator has the block's certificate",
+        [&] { return get_validator(0).get_number("last_header_height") >= height; }, 1s);
     return height;
   }
 
@@ -181,8 +181,22 @@ TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToB
   for (const View offset : {1, 2, 3}) {
     ASSERT_LT(get_successor(offset).get_header_store()->get_last_header().height, height);
   }
-  expect_known_failure("a read omits a block that a validator has shown as final",
-                       [&] { EXPECT_GE(read_height, height); });
+  EXPECT_GE(read_height, get_validator(0).get_number("finalized_height"));
+  // The leader sends further confirmations, but only its own covers the block.
+  cluster.run_for(3s);
+  EXPECT_EQ(get_validator(0).get_number("finalized_height"), height - 1);
+}
+
+TEST_F(CurrentReadTest, ValidatorKeepsItsFinalizedHeightAcrossARestartWithoutHolders) {
+  cluster.finish();
+  ClusterMember& validator = get_validator(0);
+  partition_members({&validator.host});
+  cluster.run_for(1s);
+  const Height height = validator.get_number("finalized_height");
+  ASSERT_GT(height, 0);
+  validator.host.restart();
+  cluster.run_for(1s);
+  EXPECT_EQ(validator.get_number("finalized_height"), height);
 }
 
 TEST_F(CurrentReadTest, ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyingLeader) {

@@ -31,10 +31,10 @@ class StakePartitionTest : public LoadedClusterTest {
 TEST_F(StakePartitionTest, FewValidatorsWithOverTwoThirdsFinalizeAndTheOthersRefuse) {
   cluster.get_network().isolate(list_validator_hosts({3, 4, 5, 6, 7}));
   cluster.run_for(500ms);
-  const uint64_t isolated_height = get_validator(3).get_number("finalized_height");
+  const uint64_t isolated_height = get_validator(3).get_number("last_header_height");
   cluster.run_for(5s);
   wait_for_progress();
-  EXPECT_EQ(get_validator(3).get_number("finalized_height"), isolated_height);
+  EXPECT_EQ(get_validator(3).get_number("last_header_height"), isolated_height);
   heal_and_finish();
 }
 
