@@ -297,12 +297,19 @@ paths:
       summary: Prove the currencies, their supplies, the issuers and the compliance authorities
       parameters:
         - {$ref: "#/components/parameters/KnownBlock"}
+        - name: challenge
+          in: query
+          description: 32 random bytes. The response is then a CertifiedHead, which shows that its block is current.
+          schema: {type: string, pattern: "^[0-9a-f]{64}$"}
       responses:
         "200":
           description: The final registry and its proof. Every valid token may read it.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/FinalRegistryProof"}
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/FinalRegistryProof"}
+                  - {$ref: "#/components/schemas/CertifiedHead"}
         default: {$ref: "#/components/responses/CommonProblem"}
 
   /v1/accounts/{id}/statement:
@@ -962,6 +969,33 @@ components:
       properties:
         proof: {$ref: "#/components/schemas/RegistryProof"}
         finality: {$ref: "#/components/schemas/FinalityProof"}
+    CertifiedHead:
+      description: A registry whose block a read quorum of holders has certified as current (docs/reference/formats.md).
+      type: object
+      required: [registry, certificate, ancestors]
+      additionalProperties: false
+      properties:
+        registry: {$ref: "#/components/schemas/FinalRegistryProof"}
+        certificate:
+          type: object
+          required: [challenge_count, challenge_index, siblings, heads]
+          additionalProperties: false
+          properties:
+            challenge_count: {$ref: "#/components/schemas/Uint32"}
+            challenge_index: {$ref: "#/components/schemas/Uint32"}
+            siblings: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
+            heads:
+              type: array
+              items:
+                type: object
+                required: [holder_index, height, change_height, signature]
+                additionalProperties: false
+                properties:
+                  holder_index: {$ref: "#/components/schemas/Uint32"}
+                  height: {$ref: "#/components/schemas/Uint64"}
+                  change_height: {$ref: "#/components/schemas/Uint64"}
+                  signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+        ancestors: {type: array, items: {$ref: "#/components/schemas/Header"}}
     SaltAccounts:
       description: Changes the salts of up to 32 accounts. It requires a token for all accounts.
       type: object

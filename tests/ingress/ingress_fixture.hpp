@@ -168,6 +168,7 @@ class IngressTest : public testing::Test, private IngressHost {
   std::vector<Transaction> lane;
   std::vector<BlockKey> repair_requests;
   std::vector<FinalityProof> conflict_reports;
+  std::optional<ReadCertificate> read_certificate;
 
  private:
   bool has_caught_up() const override { return is_host_ready; }
@@ -177,6 +178,7 @@ class IngressTest : public testing::Test, private IngressHost {
   void confirm_state(std::function<void(bool)> on_done) override {
     holds_confirmations ? held_confirmations.push_back(std::move(on_done)) : on_done(true);
   }
+  void certify_state(const Hash&, CertificateHandler on_done) override { on_done(read_certificate); }
   size_t get_lane_capacity() const override { return lane_capacity - std::min(lane_capacity, lane.size()); }
   size_t get_window_capacity(bool) const override { return window_size - std::min(window_size, lane.size()); }
   bool removes_needed_copies(const MembershipDelta&) const override { return false; }

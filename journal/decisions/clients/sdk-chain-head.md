@@ -64,8 +64,7 @@ Take a run in which an honest URL answers a new client, and a later run, after m
 signature in a response covers anything that the client chose, and a timestamp cannot replace that: a halted chain has an old one too, and a restore can follow within seconds. So a client of one
 URL either reads nothing or can be given a replay. A new payment is exempt, since its block contains the client's signature.
 
-This is a limit of what is signed, not of every protocol. A read quorum of holders could sign a client's random challenge. That adds a round between the holders and their signatures to each read, which then
-depends on a quorum that the client could ask directly by listing three URLs. It is not built, and `lost-receipts.test.ts` keeps the case as an expected failure.
+This is a limit of what is signed, not of every protocol. [Read challenges](read-challenges.md) remove it, and have replaced the unconfirmed first head.
 
 ## Old producers
 

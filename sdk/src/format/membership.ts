@@ -82,6 +82,11 @@ const vacantValidator = {
 const vacantProducer = { identity_key: zeroKey, is_archive: false, failure_domain: 0, address: "" };
 const vacantProver = { proving_key: zeroKey, home_producer: 0, address: "" };
 
+/** Returns the identity keys of the producers and archives, by slot index. */
+export function listHolders({ producers }: Membership): Map<number, string> {
+  return new Map(producers.flatMap(({ identity_key: key }, index) => (key === zeroKey ? [] : [[index, key] as const])));
+}
+
 export function hashMembership(membership: Membership): string {
   return hashBytes("membership", encodeValue(membershipCodec, membership));
 }

@@ -1,3 +1,5 @@
+import { randomBytes } from "node:crypto";
+
 import {
   ByzantineError,
   ignoreErrorCodes,
@@ -26,6 +28,7 @@ import {
 } from "../verification/chain-head.js";
 import type { ChainVerifier, HandoverSource } from "../verification/chain-verifier.js";
 import type { FinalOutcome } from "../verification/proofs.js";
+import { certifiedHeadCodec, verifyReadCertificate } from "../verification/read-certificate.js";
 import { type FinalRegistry, verifyRegistryProof } from "../verification/registry.js";
 
 interface HeadRequest {
@@ -49,8 +52,10 @@ export interface SigningTime {
 }
 
 export const hashPrefixLength = 16;
-const confirmedHashCountMax = 10_000;
-/** The start of the process. A head for this time can be a replay, so it only serves to sign a transaction. */
+const confirmedHashCountMax = 100_000;
+const headerPageSize = 1024;
+const linkedHeaderCountMax = 64 * headerPageSize;
+/** The start of the process: any head that the client has is recent enough. */
 export const anyTimeMs = 0;
 
 /**
@@ -64,10 +69,9 @@ export class ChainTracker {
   /** The head is at or above every block that was final at this time. */
   #currentTimeMs = -Infinity;
   #mismatch: LostBlockError | undefined;
-  #firstHeadQuery: Promise<void> | undefined;
   /** One of the deadlines of the last query for the head. */
   #queryDeadline: Deadline | undefined;
-  /** By height and generation, what `fetchBlock` has returned to `acceptBlock`. */
+  /** By `formatHashKey`, the headers that are on the head's chain despite a void certificate. */
   readonly #confirmedHashes = new Map<string, string>();
   readonly #batcher = new Batcher(
     { batchSizeMax: Infinity, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
@@ -97,26 +101,14 @@ export class ChainTracker {
   }
 
   /**
-   * Returns a head that is at or above every block that was final at `timeMs`. Unless it has one, it needs two producers,
-   * since one can replay an old or lost state.
+   * Returns a head that is at or above every block that was final at `timeMs`. Unless it has one, it needs two producers or
+   * a read certificate, since one producer can replay an old or lost state.
    */
   async fetchHead(scope: QueryScope, timeMs = performance.now()): Promise<ChainHead> {
     if (this.#currentTimeMs >= timeMs || this.#mismatch !== undefined) return this.getHead();
     for (const deadline of scope.deadlines) deadline.blockingDeadline = this.#queryDeadline;
-    if (timeMs === anyTimeMs && this.pool.producerCount === 2)
-      await (this.#firstHeadQuery ??= this.#fetchFirstHead(scope).finally(() => (this.#firstHeadQuery = undefined)));
-    else await this.#batcher.processItem({ scope, timeMs });
+    await this.#batcher.processItem({ scope, timeMs });
     return this.getHead();
-  }
-
-  /** Lets a new client pay new keys while one of two URLs is unavailable: a lost chain's generation voids the signature. */
-  async #fetchFirstHead(scope: QueryScope): Promise<void> {
-    const latest = await this.#collectHeads(scope, this.pool.attemptTimeoutMs);
-    if (this.#head !== undefined) return;
-    this.chain.mergeFork(latest.chain);
-    this.#head = { block: latest.block, generations: latest.generations };
-    this.#registry = latest.registry;
-    this.#currentTimeMs = anyTimeMs;
   }
 
   /** A lost hand-over would invalidate every later certificate, so one producer's is checked against a current head. */
@@ -206,16 +198,44 @@ export class ChainTracker {
       left.hash === right.hash
         ? undefined
         : new LedgerError("answer_unconfirmed", `no two producers agree on block ${height}. Add another to urls`);
-    const [block] = await this.pool.collectAnswers(scope, query, { answerCount, hedgeDelayMs, findConflict });
+    const soleQuery = async (producer: Producer) => this.#linkBlock(producer, await query(producer), head);
+    const options = { answerCount, hedgeDelayMs, findConflict, soleQuery } as const;
+    const [block] = await this.pool.collectAnswers(scope, query, options);
     return block as FinalBlock;
   }
 
+  /** Throws unless the descendants of `block` lead to a confirmed header, or to a certificate that `head` does not void. */
+  async #linkBlock(producer: Producer, block: FinalBlock, head: ChainHead): Promise<FinalBlock> {
+    const hashes = new Map([[formatHashKey(block.height, head), block.hash]]);
+    const isConfirmed = ({ height, hash }: FinalBlock) =>
+      this.#confirmedHashes.get(formatHashKey(height, head)) === hash;
+    for (let last = block; isCertificateVoid(this.chain, last, head.generations) && !isConfirmed(last);) {
+      if (hashes.size > linkedHeaderCountMax) {
+        const message = `block ${block.height} is over ${linkedHeaderCountMax} blocks below a later generation, so a second producer must confirm it. Add another to urls`;
+        throw new RefusalError("answer_unconfirmed", message, false);
+      }
+      // A block that is not lost is below the head, whose certificate is not void.
+      if (last.height >= head.block.height) throw createLostError(producer, block.height);
+      const lastHeight = Math.min(last.height + headerPageSize, head.block.height);
+      const { headers, certificate } = await this.fetchHeaders(producer, last.height + 1, lastHeight);
+      if (headers[0]?.parent_hash !== last.hash) throw createLostError(producer, block.height);
+      for (const header of headers) hashes.set(formatHashKey(Number(header.height) - 1, head), header.parent_hash);
+      last = new FinalBlock({ headers: headers.slice(-1), certificate });
+    }
+    this.#addConfirmedHashes(hashes);
+    return block;
+  }
+
   async #fetchConfirmedHash(scope: QueryScope, height: number): Promise<string> {
-    const key = `${height}-${getGenerationNumber(this.getHead())}`;
+    const key = formatHashKey(height, this.getHead());
     const hash = this.#confirmedHashes.get(key) ?? (await this.fetchBlock(scope, height)).hash;
-    if (this.#confirmedHashes.size >= confirmedHashCountMax) this.#confirmedHashes.clear();
-    this.#confirmedHashes.set(key, hash);
+    this.#addConfirmedHashes(new Map([[key, hash]]));
     return hash;
+  }
+
+  #addConfirmedHashes(hashes: Map<string, string>): void {
+    if (this.#confirmedHashes.size + hashes.size > confirmedHashCountMax) this.#confirmedHashes.clear();
+    for (const [key, hash] of hashes) this.#confirmedHashes.set(key, hash);
   }
 
   async #queryBlock(producer: Producer, height: number, head: ChainHead, chain = this.chain): Promise<FinalBlock> {
@@ -257,13 +277,13 @@ export class ChainTracker {
     this.#currentTimeMs = Math.max(this.#currentTimeMs, startTimeMs);
   }
 
-  /** Returns the later of two answers whose hand-overs agree, with the `replacedBlock` of either. */
-  async #collectHeads(scope: QueryScope, confirmationTimeoutMs?: number): Promise<HeadAnswer> {
+  /** Returns a certified answer, or the later of two whose hand-overs agree, with the `replacedBlock` of either. */
+  async #collectHeads(scope: QueryScope): Promise<HeadAnswer> {
     const [startTimeMs, startHead] = [performance.now(), this.#head];
     this.#queryDeadline = scope.deadlines[0];
     const lowerProducers = new Set<Producer>();
-    const queryProducer = async (producer: Producer) => {
-      const answer = await this.#queryHead(producer, startHead);
+    const queryProducer = async (producer: Producer, challenge?: string) => {
+      const answer = await this.#queryHead(producer, startHead, challenge);
       if (startHead === undefined || answer.replacedBlock !== undefined || this.#isLost(startHead.block, answer))
         return answer;
       this.#rejectLostBlock(producer, answer.block, startHead, answer.chain);
@@ -276,7 +296,8 @@ export class ChainTracker {
     };
     let answers: HeadAnswer[];
     try {
-      const options = { answerCount: 2, hedgeDelayMs, findConflict: findHeadConflict, confirmationTimeoutMs } as const;
+      const soleQuery = (producer: Producer) => queryProducer(producer, randomBytes(32).toString("hex"));
+      const options = { answerCount: 2, hedgeDelayMs, findConflict: findHeadConflict, soleQuery } as const;
       answers = await this.pool.collectAnswers(scope, queryProducer, options);
     } catch (error) {
       if (!(error instanceof VerificationError) || error.code !== "chain_mismatch") throw error;
@@ -292,13 +313,12 @@ export class ChainTracker {
     return { ...latest, replacedBlock: answers.find((answer) => answer.replacedBlock)?.replacedBlock };
   }
 
-  async #queryHead(producer: Producer, head: ChainHead | undefined): Promise<HeadAnswer> {
+  async #queryHead(producer: Producer, head: ChainHead | undefined, challenge?: string): Promise<HeadAnswer> {
     const chain = this.chain.createFork();
     let replacedBlock: FinalBlock | undefined;
-    const requestRegistry = (knownBlock?: string) =>
-      producer.sendRequest({ path: "/v1/registry", query: { known_block: knownBlock }, response: registryProofCodec });
+    const requestRegistry = (knownBlock?: string) => queryRegistry(producer, chain, knownBlock, challenge);
     const knownBlock = this.formatKnownBlock(head?.block ?? { height: 0, hash: hashHeader(chain.genesisHeader) });
-    const proof = await requestRegistry(knownBlock).catch(async (error: unknown) => {
+    const registry = await requestRegistry(knownBlock).catch(async (error: unknown) => {
       if (head === undefined || !(error instanceof RefusalError) || error.code !== "chain_mismatch") throw error;
       if ((await this.#queryBlock(producer, head.block.height, head, chain)).hash === head.block.hash) {
         throw new VerificationError(
@@ -309,8 +329,13 @@ export class ChainTracker {
       replacedBlock = head.block;
       return requestRegistry();
     });
-    const registry = await verifyRegistryProof(chain, proof, createHandoverSource(producer));
-    return { block: new FinalBlock(proof.finality), generations: registry.generations, registry, chain, replacedBlock };
+    return {
+      block: new FinalBlock(registry.proof.finality),
+      generations: registry.generations,
+      registry,
+      chain,
+      replacedBlock,
+    };
   }
 
   /** Throws unless the chain of `latest` has the head. */
@@ -350,6 +375,24 @@ export class ChainTracker {
   }
 }
 
+/** With a `challenge`, the holders must have certified that the registry's block is current. */
+async function queryRegistry(
+  producer: Producer,
+  chain: ChainVerifier,
+  knownBlock: string | undefined,
+  challenge: string | undefined,
+): Promise<FinalRegistry> {
+  const request = { path: "/v1/registry", query: { known_block: knownBlock, challenge } };
+  const source = createHandoverSource(producer);
+  if (challenge === undefined)
+    return verifyRegistryProof(chain, await producer.sendRequest({ ...request, response: registryProofCodec }), source);
+  const head = await producer.sendRequest({ ...request, response: certifiedHeadCodec });
+  const registry = await verifyRegistryProof(chain, head.registry, source);
+  const membership = await chain.fetchNextMembership(new FinalBlock(head.registry.finality).header, source);
+  verifyReadCertificate(chain.chainId, membership, challenge, head);
+  return registry;
+}
+
 function findHeadConflict(left: HeadAnswer, right: HeadAnswer): Error | undefined {
   try {
     left.chain.checkCompatibility(right.chain, left.block.finality);
@@ -358,6 +401,10 @@ function findHeadConflict(left: HeadAnswer, right: HeadAnswer): Error | undefine
   } catch (error) {
     return toError(error);
   }
+}
+
+function formatHashKey(height: number, head: ChainHead): string {
+  return `${height}-${getGenerationNumber(head)}`;
 }
 
 function createLostError(producer: Producer, height: number): ByzantineError {

@@ -1,3 +1,5 @@
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { ByzantineError, hasErrorCode, LedgerError, LostBlockError, toError, VerificationError } from "../errors.js";
 import type { Deadline } from "./deadline.js";
 import type { ProducerPool } from "./producer-pool.js";
@@ -22,9 +24,12 @@ export interface QueryOptions<Value> {
   hedgeDelayMs?: number;
   /** With it, two answers suffice only if it returns no error for them. */
   findConflict?: (left: Value, right: Value) => Error | undefined;
-  /** With it, one answer suffices after this time, unless another conflicts with it. The caller must not report it. */
-  confirmationTimeoutMs?: number;
+  /** Its answer needs no second one. It replaces the query if the pool has one producer, and follows an unconfirmed answer. */
+  soleQuery?: Query<Value>;
 }
+
+/** A second producer has this long to confirm an answer before `soleQuery` starts. It exceeds the delay of a hedge. */
+const soleQueryDelayMs = 500;
 
 /** Sends one query to as many producers as it takes, and repeats it at each that fails. */
 export class QueryRun<Value> {
@@ -33,7 +38,6 @@ export class QueryRun<Value> {
   readonly #unaskedProducers: Producer[];
   readonly #failures: FailureLog;
   readonly #answerCountMin: number;
-  readonly #startTimeMs = performance.now();
   #conflict: Error | undefined;
   #activeCount = 0;
   #settlement: { resolve(answers: Value[]): void; reject(error: Error): void } | undefined;
@@ -91,6 +95,7 @@ export class QueryRun<Value> {
       this.#checkCompletion();
       if (error === undefined) {
         if (this.#conflict !== undefined) this.#askNextProducer();
+        await this.#askSoleProducer(producer);
         break;
       }
       replaceProducer();
@@ -100,20 +105,45 @@ export class QueryRun<Value> {
     if (--this.#activeCount === 0) this.#settle(this.#createFinalError());
   }
 
+  /** Repeats `soleQuery` at a producer that has answered, while no other confirms or contradicts it. */
+  async #askSoleProducer(producer: Producer): Promise<void> {
+    const { soleQuery } = this.options;
+    const isNeeded = () => this.#settlement !== undefined && !this.#isExpired() && this.#findConflict() === undefined;
+    if (soleQuery === undefined || !isNeeded()) return;
+    if (this.#failures.errors.size + 1 < this.pool.producerCount) await sleep(soleQueryDelayMs, 0, { ref: false });
+    for (let failureCount = 0; isNeeded(); failureCount++) {
+      try {
+        this.pool.checkOpen();
+        const answer = await soleQuery(producer);
+        if (isNeeded()) this.#settle([answer]);
+      } catch (thrown) {
+        const error = this.#recordError(thrown);
+        if (isPermanent(error) || !isNeeded()) return;
+        await waitBeforeRetry(error, failureCount);
+      }
+    }
+  }
+
   async #runAttempt(producer: Producer): Promise<Error | undefined> {
     try {
       this.pool.checkOpen();
-      const answer = await this.query(producer);
+      const query = this.pool.producerCount === 1 ? (this.options.soleQuery ?? this.query) : this.query;
+      const answer = await query(producer);
       this.#failures.errors.delete(producer);
       if (this.#settlement !== undefined) this.#addAnswer(answer);
       return undefined;
     } catch (thrown) {
-      const error = toError(thrown);
-      if (error instanceof LostBlockError || hasErrorCode(error, "client_closed")) this.#settle(error);
+      const error = this.#recordError(thrown);
       this.#failures.errors.set(producer, error);
-      if (this.#settlement !== undefined) for (const deadline of this.scope.deadlines) deadline.lastError = error;
       return error;
     }
+  }
+
+  #recordError(thrown: unknown): Error {
+    const error = toError(thrown);
+    if (error instanceof LostBlockError || hasErrorCode(error, "client_closed")) this.#settle(error);
+    if (this.#settlement !== undefined) for (const deadline of this.scope.deadlines) deadline.lastError = error;
+    return error;
   }
 
   #addAnswer(answer: Value): void {
@@ -141,12 +171,8 @@ export class QueryRun<Value> {
     }
     const refusalCount = errors.filter(isPermanent).length;
     const canOthersAnswer = this.#getAnswerCount() + refusalCount < this.pool.producerCount;
-    const { confirmationTimeoutMs } = this.options;
-    if (confirmationTimeoutMs !== undefined && this.#findConflict() === undefined) {
-      // A timer can fire a millisecond early on this clock.
-      const hasWaited = performance.now() - this.#startTimeMs + 1 >= confirmationTimeoutMs;
-      if (hasWaited || !canOthersAnswer) this.#settle([...this.#answers]);
-    } else if (!canOthersAnswer) {
+    const canAnswerAlone = this.options.soleQuery !== undefined && (refusal ?? this.#findConflict()) === undefined;
+    if (!canOthersAnswer && !canAnswerAlone) {
       this.#settle(refusal ?? this.#createFinalError());
     } else {
       for (const deadline of this.scope.deadlines) deadline.unconfirmedQueries.add(this);

@@ -119,6 +119,19 @@ export class ChainVerifier {
     );
   }
 
+  /** Returns the membership of the blocks after the verified `header`, which may end its epoch. */
+  async fetchNextMembership(header: Header, handoverSource: HandoverSource): Promise<Membership> {
+    const epochNumber = Number(header.epoch);
+    const findEpoch = () =>
+      this.#epochs
+        .slice(epochNumber, epochNumber + 2)
+        .find(({ baseHeader }) => baseHeader.next_membership_hash === header.next_membership_hash);
+    if (findEpoch() === undefined) await this.#followHandovers(epochNumber + 1, handoverSource);
+    const epoch = findEpoch();
+    if (epoch === undefined) throw createConflictError(`epoch ${epochNumber} has two hand-overs`);
+    return epoch.membership;
+  }
+
   /** Returns the hand-overs that lead to the epoch of a verified `proof`. */
   listHandovers(proof: FinalityProof): Handover[] {
     return this.#epochs.slice(0, Number(proof.certificate.vote.epoch) + 1).flatMap(({ handover }) => handover ?? []);

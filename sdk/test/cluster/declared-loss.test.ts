@@ -18,16 +18,18 @@ void test("blocks that survive a declared loss stay readable", async () => {
   await cluster.runCommand("cluster", "recover", "--declare-loss");
   await cluster.waitForProducers();
 
-  const client = cluster.createClient({ timeoutMs: 10_000 });
-  const results = await Promise.all([
-    getResultCode((await cluster.createWallet(account, client)).pay(payment)),
-    getResultCode(client.confirmReceipt(receipt)),
-    readStream(client, { account }).then(
-      (outcomes) => outcomes[0]?.outcome,
-      (error: unknown) => (error as LedgerError).code,
-    ),
-  ]);
-  assert.deepEqual(results, ["applied", "applied", "applied"]);
+  for (const urls of [cluster.listUrls(), cluster.listUrls().slice(0, 1)]) {
+    const client = cluster.createClient({ urls, timeoutMs: 10_000 });
+    const results = await Promise.all([
+      getResultCode((await cluster.createWallet(account, client)).pay(payment)),
+      getResultCode(client.confirmReceipt(receipt)),
+      readStream(client, { account }).then(
+        (outcomes) => outcomes[0]?.outcome,
+        (error: unknown) => (error as LedgerError).code,
+      ),
+    ]);
+    assert.deepEqual(results, ["applied", "applied", "applied"]);
+  }
 });
 
 void test("blocks between the draft and the start of a generation that resumes openings stay readable", async () => {

@@ -70,8 +70,14 @@ void describe("faulty URLs", { concurrency: true }, () => {
       assert.deepEqual(await payAndRead(context, 3, 60_000), expected);
     });
 
-    test(`new keys are paid, and no other answer is returned, if one of 2 ${description}`, async (context) => {
-      assert.deepEqual(await payAndRead(context, 2, 30_000), Array(6).fill("answer_unconfirmed"));
+    test(`keys are paid and proven, and no claim of one URL is returned, if one of 2 ${description}`, async (context) => {
+      const expected = [
+        "applied",
+        "unknown_recipient",
+        ...Array<string>(3).fill("answer_unconfirmed"),
+        "unknown_account",
+      ];
+      assert.deepEqual(await payAndRead(context, 2, 30_000), expected);
     });
   }
 
@@ -138,7 +144,7 @@ void describe("faulty URLs", { concurrency: true }, () => {
       cluster.createClient({ urls, attemptTimeoutMs: 8000, timeoutMs: 8000 }),
     );
     isSilent = true;
-    assert.equal(await getResultCode(wallet.getStatus(request.idempotencyKey)), "answer_unconfirmed");
+    assert.equal(await getResultCode(wallet.getStatus(request.idempotencyKey)), "unknown");
     isSilent = false;
     const payments = [{ account_id: 30, key: request.idempotencyKey }];
     replayedResponses.set("/v1/registry", await cluster.fetchJson("/v1/registry"));

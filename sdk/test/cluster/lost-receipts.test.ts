@@ -4,7 +4,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { FinalOutcome } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import {
   createProblem,
   createResets,
@@ -30,7 +29,9 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
 
   /** A submission gets the response to the look-up of its id. */
   function getReplayKey({ path, body }: Pick<MockRequest, "path" | "body">): string {
-    return /"id":"\w+"/.exec(body)?.[0] ?? path.replace(/[?&](known_block|to_height)=[^&]*/g, "") + body;
+    return (
+      /"id":"\w+"/.exec(body)?.[0] ?? path.replace(/[?&](known_block|to_height)=[^&]*|(?<=challenge)=\w+/g, "") + body
+    );
   }
 
   before(async () => {
@@ -58,12 +59,14 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
     await client.confirmReceipt(lostPayment.receipt);
     // The registry is the oldest of the recorded states, so that they are consistent for a new client.
     const registry = await cluster.fetchJson("/v1/registry");
+    const certifiedRegistry = await cluster.fetchJson(`/v1/registry?challenge=${"00".repeat(32)}`);
     await client.getStatus({ sender: 3, nonce: 0n });
     for (const sender of [10, ...payingAccounts]) await client.getAccount(sender);
     for (const sender of [10, ...payingAccounts])
       await client.getStatus({ sender, idempotencyKey: request.idempotencyKey });
     lostHeight = (await client.getRegistry()).height;
     lostResponses.set("/v1/registry", registry);
+    lostResponses.set("/v1/registry&challenge", certifiedRegistry);
     for (const cleanup of cleanups) cleanup();
 
     await cluster.restoreBackups();
@@ -255,7 +258,7 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
   test("is not the result of a payment by a new client whose second URL is down", async (context) => {
     const urls = [await startMockProducer(context, replayResponse), await startMockProducer(context, withholdResponse)];
     const wallet = await cluster.createWallet(10, cluster.createClient({ urls, timeoutMs: 15_000 }));
-    await assert.rejects(wallet.pay(request), { name: "UnresolvedError", code: "answer_unconfirmed" });
+    await assert.rejects(wallet.pay(request), { code: "answer_unconfirmed" });
   });
 
   test("is not confirmed by another spelling of that URL", async (context) => {
@@ -267,11 +270,38 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
     assert.equal(await getResultCode(client.getStatus({ sender: 3, nonce: 0n })), "unknown");
   });
 
-  test("is not reported by the only configured URL", async (context) => {
-    const client = cluster.createClient({ urls: [await startMockProducer(context, replayResponse)] });
-    const status = await getResultCode(client.getStatus({ sender: 3, nonce: 0n }));
-    expectKnownFailure("no certificate shows when it was read; see Limits in docs/promises.md", () => {
-      assert.equal(status, "unknown");
+  /** Each liar gives the honest response to the requests that it does not replay. */
+  const soleLiars: Record<string, (mockRequest: MockRequest) => unknown> = {
+    "replays an earlier read certificate": replayResponse,
+    "replays everything but the head": (mockRequest) =>
+      mockRequest.path.startsWith("/v1/registry")
+        ? mockRequest.forward(cluster.listUrls()[0])
+        : replayResponse(mockRequest),
+    "joins a current read certificate to the lost head": async (mockRequest) => {
+      if (!mockRequest.path.startsWith("/v1/registry")) return replayResponse(mockRequest);
+      return {
+        ...(await mockRequest.forward<object>(cluster.listUrls()[0])),
+        registry: lostResponses.get("/v1/registry"),
+      };
+    },
+  };
+  for (const [description, respond] of Object.entries(soleLiars)) {
+    test(`is not reported by the only configured URL if that ${description}`, async (context) => {
+      let isLying = true;
+      const url = await startMockProducer(context, (mockRequest) =>
+        isLying ? respond(mockRequest) : mockRequest.forward(cluster.listUrls()[0]),
+      );
+      const client = cluster.createClient({ urls: [url], timeoutMs: 3000 });
+      const expected = { code: "timeout", message: /the read certificate|a restore has lost/ };
+      await Promise.all([
+        assert.rejects(client.getStatus({ sender: 3, nonce: 0n }), expected),
+        assert.rejects(client.getStatus({ sender: 10, idempotencyKey: request.idempotencyKey }), expected),
+        assert.rejects(client.getAccount(10), expected),
+        assert.rejects(client.confirmReceipt(lostPayment.receipt), expected),
+      ]);
+      isLying = false;
+      const laterClient = cluster.createClient({ urls: [url] });
+      assert.equal(await getResultCode(laterClient.getStatus({ sender: 3, nonce: 0n })), "unknown");
     });
-  });
+  }
 });

@@ -127,4 +127,14 @@ void describe("after a rollback of every disk, which no generation declares", ()
     assert.ok(replayCount > 0);
     await assert.rejects(client.confirmReceipt(lostPayment.receipt), { code: "receipt_lost", lastCommonHeight: 0 });
   });
+
+  test("nor can the only URL whose headers do not lead from it to the generation", async (context) => {
+    const { finality } = lostStatus.proofs[0] ?? assert.fail();
+    const url = await startMockProducer(context, ({ path, forward }) => {
+      if (path.startsWith(`/v1/headers?from_height=${finality.headers[0]?.height}&`)) return finality;
+      return path.startsWith("/v1/transactions") ? lostStatus : forward(cluster.listUrls()[0]);
+    });
+    const client = cluster.createClient({ urls: [url], timeoutMs: 3000 });
+    await assert.rejects(client.getStatus({ sender: 3, nonce: 0n }), { code: "timeout", message: /restore has lost/ });
+  });
 });

@@ -13,6 +13,7 @@ export interface Mutation {
 type Row = [module: string, original: string, replacement: string, testFile: string];
 
 const tracker = "session/chain-tracker";
+const certificate = "verification/read-certificate";
 const rows: Record<string, Row> = {
   "id proof: base hash without a section": ["verification/id-proof", "sections.length === 0", "false", "vectors"],
   "id proof: root of the trie": ["verification/id-proof", "trie.rootHash !==", "false && trie.rootHash !==", "vectors"],
@@ -22,7 +23,30 @@ const rows: Record<string, Row> = {
   "id proof: state of the row": ["session/session", "if (isShown)", "if (true)", "cluster/streams"],
   "state: minimum height": [tracker, "height >= heightMin", "true", "cluster/attempts"],
   "head: two producers": [tracker, "answerCount: 2", "answerCount: 1", "cluster/lost-receipts"],
-  "head: unconfirmed one only for a signature": [tracker, "timeMs === anyTimeMs &&", "", "cluster/lost-receipts"],
+  "head: read certificate": [tracker, "verifyReadCertificate(chain", "void (chain", "cluster/lost-receipts"],
+  "head: random challenge": [tracker, "randomBytes(32)", "Buffer.alloc(32)", "cluster/lost-receipts"],
+  "head: holders of the next epoch": [
+    "verification/chain-verifier",
+    "baseHeader.next_membership_hash === header.next_membership_hash",
+    "true",
+    "read-certificate",
+  ],
+  "read certificate: quorum": [certificate, "heads.length < readCount", "false", "read-certificate"],
+  "read certificate: repeated signer": [certificate, "unusedKeys.delete(index);", "", "read-certificate"],
+  "read certificate: signature": [certificate, "!verify(", "false && !verify(", "read-certificate"],
+  "read certificate: ancestors": [certificate, "hashHeader(parent) !== child.parent_hash", "false", "read-certificate"],
+  "read certificate: end of the epoch": [
+    certificate,
+    "BigInt(changeHeight) > BigInt(header.height)",
+    "false",
+    "read-certificate",
+  ],
+  "declared loss: descendants of one producer": [
+    tracker,
+    "headers[0]?.parent_hash !== last.hash",
+    "false",
+    "cluster/rollback",
+  ],
   "head: hand-overs of both answers": [tracker, "return toError(error)", "return undefined", "cluster/epochs"],
   "hand-over: lost one is not learned": [tracker, "this.#isLost(block, this.getHead())", "false", "cluster/epochs"],
   "declared loss: header of two producers": [
@@ -37,7 +61,7 @@ const rows: Record<string, Row> = {
     "true",
     "cluster/entry-count-bypass",
   ],
-  "query: second answer": ["transport/query-run", "confirmationTimeoutMs !== undefined &&", "", "cluster/omissions"],
+  "query: second answer": ["transport/query-run", "Math.min(options.answerCount,", "Math.min(1,", "cluster/omissions"],
   "head: certificate before a generation": [
     "verification/chain-head",
     "return !isLocked &&",

@@ -18,6 +18,10 @@ QueryScope get_scope(const RegistryQuery&) {
   return {};
 }
 
+QueryScope get_scope(const HeadQuery&) {
+  return {};
+}
+
 QueryScope get_scope(const LookupQuery& query) {
   return {.account_ids = {query.key.sender}};
 }

@@ -12,9 +12,9 @@ constexpr Duration probe_interval_min = 2ms;
 
 }  // namespace
 
-FreshnessMonitor::FreshnessMonitor(const HolderContext& context, const CustodyTracker& custody,
-                                   const ReleaseTracker& releases)
-    : context_(context), custody_(custody), releases_(releases) {
+FreshnessMonitor::FreshnessMonitor(const HolderContext& context, const HeaderStore& header_store,
+                                   const CustodyTracker& custody, const ReleaseTracker& releases)
+    : context_(context), header_store_(header_store), custody_(custody), releases_(releases) {
   context.runtime.scheduler.schedule_periodic(holder_status_interval, [this] { send_probe(); });
 }
 
@@ -27,12 +27,25 @@ void FreshnessMonitor::request_confirmation(ConfirmationHandler on_done) {
   });
 }
 
+void FreshnessMonitor::request_certificate(const Hash& challenge, CertificateHandler on_done) {
+  const bool is_scheduled = challenges_.find_next_round_time().has_value();
+  challenges_.add_challenge(challenge, std::move(on_done));
+  if (is_scheduled) return;
+  context_.runtime.scheduler.schedule(challenges_.find_next_round_time().value() - context_.get_time(), [this] {
+    const std::optional<TimePoint> time = challenges_.find_next_round_time();
+    if (time && *time <= context_.get_time()) send_probe();
+  });
+}
+
 void FreshnessMonitor::send_probe() {
   last_send_time_ = context_.get_time();
   OpenProbe& probe = probes_.emplace_back(
       OpenProbe{.id = next_probe_id_++, .send_time = last_send_time_, .handlers = std::exchange(next_handlers_, {})});
-  probe.reports[context_.self_index] = make_report(probe.id);
-  context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(HeightProbe{probe.id}));
+  const HeightProbe message{probe.id, challenges_.start_round(probe.id)};
+  context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(message));
+  const HeightReport& report = probe.reports[context_.self_index] = make_report(message);
+  if (report.signed_head) challenges_.add_head(probe.id, *report.signed_head);
+  challenges_.update_rounds(heights_.finalized);
   while (probes_.front().send_time + freshness_timeout <= last_send_time_) close_oldest_probe(/*is_confirmed=*/false);
   close_deferred_probes();
 }
@@ -40,6 +53,7 @@ void FreshnessMonitor::send_probe() {
 void FreshnessMonitor::set_heights(const Heights& heights) {
   const Heights previous = std::exchange(heights_, heights);
   if (previous.finalized == heights.finalized && previous.finalizable == heights.finalizable) return;
+  challenges_.update_rounds(heights.finalized);
   close_deferred_probes();
   for (size_t count = probes_.size(); count > 0; --count) {
     if (evaluate_probe(count - 1)) return;
@@ -47,28 +61,43 @@ void FreshnessMonitor::set_heights(const Heights& heights) {
 }
 
 void FreshnessMonitor::start_epoch(std::span<const uint32_t> replaced_indexes) {
+  challenges_.start_epoch(replaced_indexes);
   for (OpenProbe& probe : probes_) {
     for (const uint32_t index : replaced_indexes) probe.reports.erase(index);
   }
 }
 
-HeightReport FreshnessMonitor::make_report(uint64_t probe_id) const {
+HeightReport FreshnessMonitor::make_report(const HeightProbe& probe) const {
   const std::span<const Height> granted_heights = releases_.get_granted_heights();
-  return {.probe_id = probe_id,
+  return {.probe_id = probe.id,
           .final_height = heights_.known_final.value_or(UINT64_MAX),
           .change_height = custody_.get_change_height(),
-          .granted_heights = {granted_heights.begin(), granted_heights.end()}};
+          .granted_heights = {granted_heights.begin(), granted_heights.end()},
+          .signed_head = probe.challenge_root ? sign_head(*probe.challenge_root) : std::nullopt};
+}
+
+// A release quorum has synced the certificate of every released height, so the last header needs no grants beside it.
+std::optional<SignedHead> FreshnessMonitor::sign_head(const Hash& challenge_root) const {
+  const BlockHeader header = header_store_.get_last_header();
+  if (header.height < heights_.signed_min.value_or(UINT64_MAX)) return std::nullopt;
+  SignedHead head{context_.self_index, header.height, custody_.get_change_height()};
+  head.signature =
+      context_.key.sign(hash_head_claim(context_.chain->chain_id, challenge_root, head, hash_header(header)).bytes);
+  return head;
 }
 
 void FreshnessMonitor::handle_probe(uint32_t sender_index, const HeightProbe& probe) const {
   if (!heights_.known_final) return;
-  context_.peers.send(sender_index, Channel::ordering, encode_shared<OrderingMessage>(make_report(probe.id)));
+  context_.peers.send(sender_index, Channel::ordering, encode_shared<OrderingMessage>(make_report(probe)));
 }
 
 Status FreshnessMonitor::handle_report(uint32_t sender_index, HeightReport report) {
   if (report.granted_heights.size() > producer_count_max) {
     return make_error("height_report_invalid", "report has {} granted_heights, expected at most {}",
                       report.granted_heights.size(), producer_count_max);
+  }
+  if (report.signed_head && report.signed_head->holder_index == sender_index) {
+    challenges_.add_head(report.probe_id, *report.signed_head);
   }
   if (probes_.empty() || report.probe_id < probes_.front().id || report.probe_id >= next_probe_id_) return {};
   const size_t probe_index = report.probe_id - probes_.front().id;

@@ -3,15 +3,11 @@
 #include <deque>
 #include <map>
 
+#include "availability/challenge_rounds.hpp"
 #include "availability/custody_tracker.hpp"
 #include "availability/release_tracker.hpp"
 
 namespace proofledger {
-
-/// How long a probe awaits its confirmation, and how long its reports keep the holder fresh.
-inline constexpr Duration freshness_timeout = 2s;
-/// How long a confirmed probe awaits a state that lacks only the syncs of finality certificates.
-inline constexpr Duration certificate_sync_timeout = 60s;
 
 /// Tells whether this holder's final state includes every height that an honest holder has released. It probes the
 /// other holders for their final heights and their grants. A report names its probe, so messages that waited in a
@@ -26,16 +22,21 @@ class FreshnessMonitor {
     std::optional<Height> known_final;
     /// At least `finalized`. The state would have this height if no release waited for the sync of a certificate.
     Height finalizable = 0;
+    /// The holder signs no lower head, and none while this is empty.
+    std::optional<Height> signed_min;
   };
   using ConfirmationHandler = std::function<void(bool is_confirmed)>;
 
-  FreshnessMonitor(const HolderContext& context, const CustodyTracker& custody, const ReleaseTracker& releases);
+  FreshnessMonitor(const HolderContext& context, const HeaderStore& header_store, const CustodyTracker& custody,
+                   const ReleaseTracker& releases);
 
   /// Returns true if this holder kept up with the others during the last freshness_timeout. That is a health signal;
   /// a read needs request_confirmation().
   bool is_fresh() const { return context_.get_time() < freshness_end_time_; }
   /// Reports whether a probe that is sent after this call gets confirmed. Never calls `on_done` from inside this call.
   void request_confirmation(ConfirmationHandler on_done);
+  /// The same, with evidence for a client: the final state includes the heads of the certificate.
+  void request_certificate(const Hash& challenge, CertificateHandler on_done);
 
   void set_heights(const Heights& heights);
   /// `replaced_indexes` are the slots whose holder has changed.
@@ -62,7 +63,8 @@ class FreshnessMonitor {
   };
 
   void send_probe();
-  HeightReport make_report(uint64_t probe_id) const;
+  HeightReport make_report(const HeightProbe& probe) const;
+  std::optional<SignedHead> sign_head(const Hash& challenge_root) const;
   /// Returns the holders, in ascending order, whose reported final height is at most `height`. Returns none unless
   /// that holds for this one, and for the base of its epoch.
   std::vector<uint32_t> list_reached_holders(const OpenProbe& probe, Height height) const;
@@ -76,8 +78,10 @@ class FreshnessMonitor {
   void schedule_handlers(std::vector<ConfirmationHandler> handlers, bool is_confirmed) const;
 
   const HolderContext& context_;
+  const HeaderStore& header_store_;
   const CustodyTracker& custody_;
   const ReleaseTracker& releases_;
+  ChallengeRounds challenges_{context_, header_store_};
   Heights heights_;
   /// With consecutive ids.
   std::deque<OpenProbe> probes_;

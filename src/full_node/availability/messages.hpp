@@ -8,6 +8,7 @@
 #include "chain/certificate.hpp"
 #include "chain/custody.hpp"
 #include "chain/halt_recovery.hpp"
+#include "chain/read_certificate.hpp"
 #include "ordering/manifest.hpp"
 
 namespace proofledger {
@@ -130,6 +131,8 @@ struct AttestationList {
 /// Answered by a HeightReport, unless the holder does not know the final height since its start.
 struct HeightProbe {
   uint64_t id = 0;
+  /// Of the challenges of clients, if any waits.
+  std::optional<Hash> challenge_root;
 };
 
 struct HeightReport {
@@ -139,6 +142,8 @@ struct HeightReport {
   Height change_height = 0;
   /// By holder index: the highest proposed height in the sender's ReleaseGrants.
   std::vector<Height> granted_heights;
+  /// For the probe's challenge_root.
+  std::optional<SignedHead> signed_head;
 };
 
 /// The height of a vote's commit tip.

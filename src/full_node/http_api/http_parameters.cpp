@@ -20,9 +20,10 @@ std::optional<KnownBlock> parse_known_block(std::string_view text) {
   return KnownBlock{*height, std::string(hash_prefix)};
 }
 
-std::optional<PaymentId> parse_payment_id(std::string_view text) {
-  const auto id = read_json<PaymentId>(boost::json::value(text), "id");
-  return id ? std::optional(*id) : std::nullopt;
+template <typename Value>
+std::optional<Value> parse_fixed_bytes(std::string_view text) {
+  const auto value = read_json<Value>(boost::json::value(text), "value");
+  return value ? std::optional(*value) : std::nullopt;
 }
 
 }  // namespace
@@ -148,9 +149,13 @@ std::optional<KnownBlock> HttpParameters::take_known_block() {
   return take_value("known_block", parse_known_block, "a height, a hyphen and 16 lowercase hexadecimal digits");
 }
 
+std::optional<Hash> HttpParameters::take_challenge() {
+  return take_value("challenge", parse_fixed_bytes<Hash>, "64 hexadecimal digits");
+}
+
 PaymentId HttpParameters::take_payment_id(const Hash& chain_id, AccountId account_id,
                                           const std::optional<std::string>& key) {
-  const auto id = take_value("id", parse_payment_id, "56 hexadecimal digits");
+  const auto id = take_value("id", parse_fixed_bytes<PaymentId>, "56 hexadecimal digits");
   if (id.has_value() == key.has_value()) reject_value("key", "", "exactly one of key and id");
   if (!key) return id.value_or(PaymentId());
   const Result<PaymentId> derived_id = derive_payment_id(chain_id, account_id, *key);

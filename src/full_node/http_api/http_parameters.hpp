@@ -43,6 +43,7 @@ class HttpParameters {
   std::optional<StreamCursor> take_stream_cursor();
   std::optional<StatementPageCursor> take_statement_cursor();
   std::optional<KnownBlock> take_known_block();
+  std::optional<Hash> take_challenge();
   /// Reads "id", or derives it from `key`. The request must have exactly one of them.
   PaymentId take_payment_id(const Hash& chain_id, AccountId account_id, const std::optional<std::string>& key);
   /// Reads "recipient", "amount" and "reference".

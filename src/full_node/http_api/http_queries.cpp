@@ -221,8 +221,13 @@ Status get_account(const HttpExchangePtr& exchange, HttpParameters& parameters, 
 }
 
 Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+  const std::optional<Hash> challenge = parameters.take_challenge();
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  respond_to_query<RegistryAnswer>(*exchange, RegistryQuery(), make_registry_response);
+  if (challenge) {
+    respond_to_query<HeadAnswer>(*exchange, HeadQuery{*challenge}, make_head_response);
+  } else {
+    respond_to_query<RegistryAnswer>(*exchange, RegistryQuery(), make_registry_response);
+  }
   return {};
 }
 

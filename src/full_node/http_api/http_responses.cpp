@@ -403,6 +403,10 @@ HttpResponse make_registry_response(const RegistryAnswer& answer) {
   return make_json_response(200, to_json(answer).as_object());
 }
 
+HttpResponse make_head_response(const HeadAnswer& answer) {
+  return make_json_response(200, to_json(answer).as_object());
+}
+
 HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed) {
   return make_json_response(
       200, {{"account_id", finalized.proof.account_id},

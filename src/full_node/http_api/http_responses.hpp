@@ -36,6 +36,7 @@ HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPref
 HttpResponse make_headers_response(const FinalityProof& finality);
 HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer);
 HttpResponse make_registry_response(const RegistryAnswer& answer);
+HttpResponse make_head_response(const HeadAnswer& answer);
 /// `executed` has the one account that `finalized` proves.
 HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed);
 

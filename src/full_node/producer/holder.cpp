@@ -32,11 +32,14 @@ void Holder::attest_blocks(Height height_max, uint64_t generation) {
   releases_.update_stored_height();
 }
 
-void Holder::update_freshness() {
+void Holder::update_freshness(bool is_generation_pending) {
   const std::optional<Height>& catch_up_height = replica_.get_catch_up_height();
   if (!catch_up_height) return;
-  freshness_.set_heights({replica_.get_pipeline().get_finalized_height(),
-                          std::max(*catch_up_height, replica_.get_final_height()), replica_.get_finalizable_height()});
+  // Until the generation starts, the head is also an ancestor of the blocks that its recovery has lost.
+  freshness_.set_heights({.finalized = replica_.get_pipeline().get_finalized_height(),
+                          .known_final = std::max(*catch_up_height, replica_.get_final_height()),
+                          .finalizable = replica_.get_finalizable_height(),
+                          .signed_min = is_generation_pending ? std::nullopt : catch_up_height});
 }
 
 void Holder::restore_forks() {

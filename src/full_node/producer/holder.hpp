@@ -21,7 +21,7 @@ class Holder {
   /// Attests the durable blocks of the chain up to `height_max`, naming `generation`.
   void attest_blocks(Height height_max, uint64_t generation);
   /// Passes the heights of the Replica to the reads that await a confirmation.
-  void update_freshness();
+  void update_freshness(bool is_generation_pending);
   /// Fetches the missing blocks of certified forks. The chain must end with all blocks known to be final.
   void restore_forks();
   /// Returns true if this holder can read `tip` and each of its ancestors above `base_height`. Blocking.
@@ -49,7 +49,7 @@ class Holder {
   BlockServer server_{context_, *replica_.get_stores().block_store, tree_};
   CustodyTracker custody_{context_, tree_};
   ReleaseTracker releases_{context_, tree_, *replica_.get_stores().header_store};
-  FreshnessMonitor freshness_{context_, custody_, releases_};
+  FreshnessMonitor freshness_{context_, *replica_.get_stores().header_store, custody_, releases_};
   bool is_challenge_joined_ = false;
 };
 

@@ -82,6 +82,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   void confirm_state(std::function<void(bool)> on_done) override {
     holder_.get_freshness().request_confirmation(std::move(on_done));
   }
+  void certify_state(const Hash& challenge, CertificateHandler on_done) override {
+    holder_.get_freshness().request_certificate(challenge, std::move(on_done));
+  }
   std::optional<TimeRange> find_clock_range() const override {
     return sequencer_.get_context().clock.find_clock_range();
   }

@@ -15,6 +15,7 @@ class ReadGuard {
   /// Returns true if the node has recently kept up with the holders.
   virtual bool is_keeping_up() const = 0;
   virtual void confirm_state(std::function<void(bool is_confirmed)> on_done) = 0;
+  virtual void certify_state(const Hash& challenge, CertificateHandler on_done) = 0;
   virtual std::optional<TimeRange> find_clock_range() const = 0;
   virtual uint64_t get_median_time_ms() const = 0;
 };
@@ -68,6 +69,9 @@ class QueryService final : private IngressHost {
  private:
   bool has_caught_up() const override { return guard_.allows_answers() && replica_.has_caught_up(); }
   void confirm_state(std::function<void(bool)> on_done) override { guard_.confirm_state(std::move(on_done)); }
+  void certify_state(const Hash& challenge, CertificateHandler on_done) override {
+    guard_.certify_state(challenge, std::move(on_done));
+  }
   uint64_t get_median_time_ms() const override { return guard_.get_median_time_ms(); }
   std::optional<TimeRange> find_clock_range() const override { return guard_.find_clock_range(); }
   size_t get_lane_capacity() const override { return sink_.get_lane_capacity(); }

@@ -83,6 +83,22 @@ std::vector<AccountSlot> list_first_slots(const Query& query) {
   return slots;
 }
 
+Answer make_head_answer(const HeaderStore& header_store, RegistryAnswer registry, const ReadCertificate& certificate) {
+  const Height height = registry.finality.headers.front().height;
+  const Height first_height = std::ranges::min(certificate.heads, {}, &SignedHead::height).height;
+  if (first_height + header_count_target < height) {
+    return make_retryable_error("not_ready", "finalized height {} is too far above the signed head {}", height,
+                                first_height);
+  }
+  HeadAnswer answer{std::move(registry), certificate};
+  for (Height ancestor_height = first_height; ancestor_height < height; ++ancestor_height) {
+    const Result<BlockHeader> header = header_store.read_header(ancestor_height);
+    if (!header) return make_read_error(ancestor_height, header.error());
+    answer.ancestors.push_back(*header);
+  }
+  return answer;
+}
+
 }  // namespace
 
 QueryServer::QueryServer(const ClientService::Dependencies& dependencies, ClientSessions& sessions,
@@ -96,7 +112,7 @@ QueryServer::QueryServer(const ClientService::Dependencies& dependencies, Client
       queue_({.capacity = queued_query_count_max,
               .running_batch_count_max = running_queries_per_thread * dependencies.settings.reader_thread_count},
              sessions.get_owner_lookup(),
-             [this](NodeId client, const std::vector<QueryRequest>& batch) {
+             [this](NodeId client, const std::vector<ConfirmedQuery>& batch) {
                prefetch_and_start_query(client, batch.front());
              }),
       uncached_lookups_(
@@ -147,21 +163,31 @@ void QueryServer::confirm_query(NodeId client, QueryRequest request) {
                        StatusAnswer{host.is_ready(), executor.get_executed_height(), executor.get_finalized_height()});
   }
   if (auto error = find_obstacle(client)) return send_answer(ticket, std::move(*error));
-  if (has_permanent_answer(executor, request.query)) return enqueue_query(client, std::move(request));
+  if (has_permanent_answer(executor, request.query)) return enqueue_query(client, {std::move(request)});
   if (!host.is_ready()) return send_answer(ticket, make_unconfirmed_error(executor));
 
   const size_t cost = std::holds_alternative<LookupQuery>(request.query) ? 1 : unconfirmed_query_cost;
-  auto on_done = [this, ticket, request = std::move(request)](bool is_confirmed) mutable {
+  const auto* head_query = std::get_if<HeadQuery>(&request.query);
+  const std::optional<Hash> challenge = head_query != nullptr ? std::optional(head_query->challenge) : std::nullopt;
+  auto on_done = [this, ticket, request = std::move(request)](bool is_confirmed,
+                                                              std::optional<ReadCertificate> certificate = {}) mutable {
     auto error =
         is_confirmed ? find_obstacle(ticket.client) : make_unconfirmed_error(dependencies_.host.get_executor());
-    error ? send_answer(ticket, std::move(*error)) : enqueue_query(ticket.client, std::move(request));
+    error ? send_answer(ticket, std::move(*error))
+          : enqueue_query(ticket.client, {std::move(request), std::move(certificate)});
   };
-  if (!confirmations_.push_request(client, cost, std::move(on_done))) {
+  const bool is_accepted =
+      challenge ? confirmations_.push_challenge(client, cost, *challenge,
+                                                [on_done](const std::optional<ReadCertificate>& certificate) mutable {
+                                                  on_done(certificate.has_value(), certificate);
+                                                })
+                : confirmations_.push_request(client, cost, std::move(on_done));
+  if (!is_accepted) {
     send_answer(ticket, make_retryable_error("overloaded", "too many queries await a confirmation of the state"));
   }
 }
 
-void QueryServer::enqueue_query(NodeId client, QueryRequest request) {
+void QueryServer::enqueue_query(NodeId client, ConfirmedQuery request) {
   const Ticket ticket{client, request.request_id};
   if (const auto* query = std::get_if<LookupQuery>(&request.query)) {
     lookup_.answer_query(client, request.request_id, query->key);
@@ -274,12 +300,12 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
             });
 }
 
-void QueryServer::prefetch_and_start_query(NodeId client, const QueryRequest& request) {
+void QueryServer::prefetch_and_start_query(NodeId client, const ConfirmedQuery& request) {
   if (are_pages_cached(request.query)) return start_metered_query(client, request);
   prefetch_pages(request.query, [this, client, request] { start_metered_query(client, request); });
 }
 
-void QueryServer::start_metered_query(NodeId client, const QueryRequest& request) {
+void QueryServer::start_metered_query(NodeId client, const ConfirmedQuery& request) {
   Scheduler& scheduler = dependencies_.runtime.scheduler;
   const TimePoint start_time = scheduler.get_time();
   try {
@@ -296,7 +322,7 @@ void QueryServer::start_metered_query(NodeId client, const QueryRequest& request
   }
 }
 
-void QueryServer::start_query(NodeId client, const QueryRequest& request) {
+void QueryServer::start_query(NodeId client, const ConfirmedQuery& request) {
   const Ticket ticket{client, request.request_id};
   if (auto error = find_obstacle(client)) {
     finish_query(ticket, std::move(*error));
@@ -304,8 +330,8 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
     finish_query(ticket, read_accounts(*accounts));
   } else if (const auto* account = std::get_if<AccountProofQuery>(&request.query)) {
     prove_account(ticket, *account);
-  } else if (std::holds_alternative<RegistryQuery>(request.query)) {
-    prove_registry(ticket);
+  } else if (std::holds_alternative<RegistryQuery>(request.query) || request.certificate) {
+    prove_registry(ticket, request.certificate);
   } else if (const auto* lookup = std::get_if<BulkLookupQuery>(&request.query)) {
     look_up_keys(ticket, *lookup);
   } else if (const auto* payments = std::get_if<PaymentsQuery>(&request.query)) {
@@ -392,12 +418,15 @@ void QueryServer::prove_account(const Ticket& ticket, const AccountProofQuery& q
 }
 
 // The path of any account leads to the root of the account tree.
-void QueryServer::prove_registry(const Ticket& ticket) {
-  send_state_proof(
-      ticket, {}, [registry = dependencies_.host.get_executor().get_finalized_registry()](AccountProofAnswer answer) {
-        return RegistryAnswer{{registry, answer.proof.account_count, compute_tree_root(answer.proof).value()},
-                              std::move(answer.finality)};
-      });
+void QueryServer::prove_registry(const Ticket& ticket, const std::optional<ReadCertificate>& certificate) {
+  const auto make_answer = [this, certificate, registry = dependencies_.host.get_executor().get_finalized_registry()](
+                               AccountProofAnswer account) -> Answer {
+    RegistryAnswer answer{{registry, account.proof.account_count, compute_tree_root(account.proof).value()},
+                          std::move(account.finality)};
+    if (!certificate) return answer;
+    return make_head_answer(dependencies_.header_store, std::move(answer), *certificate);
+  };
+  send_state_proof(ticket, {}, make_answer);
 }
 
 void QueryServer::send_state_proof(const Ticket& ticket, const AccountProofQuery& query,

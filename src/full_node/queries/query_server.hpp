@@ -24,6 +24,11 @@ class QueryServer {
     uint64_t request_id = 0;
   };
 
+  struct ConfirmedQuery : QueryRequest {
+    /// Only for a HeadQuery.
+    std::optional<ReadCertificate> certificate;
+  };
+
   /// Returns why the client's queries cannot be answered now.
   std::optional<QueryError> find_obstacle(NodeId client) const;
   bool are_pages_cached(const Query& query) const;
@@ -31,18 +36,19 @@ class QueryServer {
   void prefetch_and_confirm_lookup(NodeId client, const std::vector<QueryRequest>& batch);
   /// Enqueues the query once the state is current enough for it.
   void confirm_query(NodeId client, QueryRequest request);
-  void enqueue_query(NodeId client, QueryRequest request);
+  void enqueue_query(NodeId client, ConfirmedQuery request);
   void send_answer(const Ticket& ticket, Answer answer);
   /// Starts the query, and pauses the queue if the time budget of queries is then exhausted.
-  void start_metered_query(NodeId client, const QueryRequest& request);
+  void start_metered_query(NodeId client, const ConfirmedQuery& request);
   /// Reads the pages of the query's ids on a reader thread first, unless they are cached.
-  void prefetch_and_start_query(NodeId client, const QueryRequest& request);
-  void start_query(NodeId client, const QueryRequest& request);
+  void prefetch_and_start_query(NodeId client, const ConfirmedQuery& request);
+  void start_query(NodeId client, const ConfirmedQuery& request);
   Answer read_accounts(const AccountsQuery& query) const;
   /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.
   std::optional<QueryError> check_proof_privacy(NodeId client, AccountId account_id) const;
   void prove_account(const Ticket& ticket, const AccountProofQuery& query);
-  void prove_registry(const Ticket& ticket);
+  /// With `certificate`, the answer is a HeadAnswer.
+  void prove_registry(const Ticket& ticket, const std::optional<ReadCertificate>& certificate);
   /// Answers with what `make_answer` makes of the proof of an existing account.
   void send_state_proof(const Ticket& ticket, const AccountProofQuery& query,
                         const std::function<Answer(AccountProofAnswer)>& make_answer);
@@ -70,7 +76,7 @@ class QueryServer {
   ReceiptLookup& lookup_;
   TransactionCharger charge_transactions_;
   JobQueue& job_queue_;
-  FairQueue<QueryRequest> queue_;
+  FairQueue<ConfirmedQuery> queue_;
   /// The single look-ups whose page of ids is read before confirm_query().
   FairQueue<QueryRequest> uncached_lookups_;
   ConfirmationQueue confirmations_;

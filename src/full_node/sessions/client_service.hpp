@@ -34,6 +34,8 @@ class IngressHost {
   /// Calls `on_done(true)` once the executor has finalized the blocks that other holders knew to be final after this
   /// call, or `on_done(false)` after a timeout.
   virtual void confirm_state(std::function<void(bool is_confirmed)> on_done) = 0;
+  /// The same with a certificate for `challenge`, whose heads the executor has finalized.
+  virtual void certify_state(const Hash& challenge, CertificateHandler on_done) = 0;
   /// Returns how many more transactions the lane accepts now; 0 once the unproven tail is at its limit.
   virtual size_t get_lane_capacity() const = 0;
   /// The same for light senders (see SenderUsage) or for the others, within the delay that a backlog may add.

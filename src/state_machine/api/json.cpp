@@ -71,6 +71,9 @@ BOOST_DESCRIBE_STRUCT(IdProof, (),
                        registry_hash))
 BOOST_DESCRIBE_STRUCT(RegistryProof, (), (registry, account_count, tree_root))
 BOOST_DESCRIBE_STRUCT(RegistryAnswer, (), (proof, finality))
+BOOST_DESCRIBE_STRUCT(SignedHead, (), (holder_index, height, change_height, signature))
+BOOST_DESCRIBE_STRUCT(ReadCertificate, (), (challenge_count, challenge_index, siblings, heads))
+BOOST_DESCRIBE_STRUCT(HeadAnswer, (), (registry, certificate, ancestors))
 BOOST_DESCRIBE_STRUCT(AccountProofAnswer, (), (proof, finality))
 
 template <>
@@ -328,6 +331,10 @@ json::value to_json(const IdProof& proof) {
 }
 
 json::value to_json(const RegistryAnswer& answer) {
+  return write_json(answer);
+}
+
+json::value to_json(const HeadAnswer& answer) {
   return write_json(answer);
 }
 

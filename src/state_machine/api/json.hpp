@@ -17,6 +17,7 @@ boost::json::value to_json(const Account& account);
 boost::json::value to_json(const AccountProofAnswer& answer);
 boost::json::value to_json(const IdProof& proof);
 boost::json::value to_json(const RegistryAnswer& answer);
+boost::json::value to_json(const HeadAnswer& answer);
 boost::json::value to_json(const std::vector<Handover>& handovers);
 
 Result<Transaction> parse_transaction_json(std::string_view text);

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "api/history_messages.hpp"
+#include "chain/read_certificate.hpp"
 #include "ledger/account.hpp"
 #include "ledger/id_proof.hpp"
 #include "ordering/manifest.hpp"
@@ -106,9 +107,14 @@ struct ConflictReport {
   FinalityProof finality;
 };
 
-using Query =
-    std::variant<StatusQuery, LookupQuery, AccountsQuery, AccountProofQuery, HeadersQuery, BlockQuery, BulkLookupQuery,
-                 StatementQuery, OutcomesQuery, RegistryQuery, PaymentsQuery, HeaderRangeQuery, ConflictReport>;
+/// A RegistryQuery whose answer shows that its block was current after the client chose the random `challenge`.
+struct HeadQuery {
+  Hash challenge;
+};
+
+using Query = std::variant<StatusQuery, LookupQuery, AccountsQuery, AccountProofQuery, HeadersQuery, BlockQuery,
+                           BulkLookupQuery, StatementQuery, OutcomesQuery, RegistryQuery, PaymentsQuery,
+                           HeaderRangeQuery, ConflictReport, HeadQuery>;
 
 struct QueryRequest {
   uint64_t request_id = 0;
@@ -255,6 +261,13 @@ struct RegistryAnswer {
   FinalityProof finality;
 };
 
+struct HeadAnswer {
+  RegistryAnswer registry;
+  ReadCertificate certificate;
+  /// The consecutive headers from the certificate's lowest head to the parent of the registry's block.
+  std::vector<BlockHeader> ancestors;
+};
+
 /// The proof is against the state root of finality.headers.front().
 struct IdProofAnswer {
   IdProof proof;
@@ -279,7 +292,7 @@ struct QueryError {
 
 using Answer =
     std::variant<QueryError, StatusAnswer, LookupAnswer, AccountsAnswer, AccountProofAnswer, FinalityProof, BlockData,
-                 BulkLookupAnswer, StatementAnswer, OutcomesAnswer, RegistryAnswer, PaymentsAnswer>;
+                 BulkLookupAnswer, StatementAnswer, OutcomesAnswer, RegistryAnswer, PaymentsAnswer, HeadAnswer>;
 
 struct QueryResponse {
   uint64_t request_id = 0;
