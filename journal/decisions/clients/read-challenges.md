@@ -36,3 +36,8 @@ A read quorum of an ended epoch that keeps or leaks its keys can certify that ep
 
 Their certificates are void whether or not they survived, and two producers had to agree on the header; a single URL confirmed itself. A single producer must now supply the headers from that block up to
 a certificate that is not void. The client follows at most 65,536, and otherwise fails with `answer_unconfirmed`.
+
+## The C++ client
+
+It had the same fault with any number of endpoints, because it returned the first proof that verified, and knew no rule for void certificates. It always asks for a certificate before a
+blocking read of the state. For the registry, which a payment reads anyway, the certificate comes with the same query.

@@ -79,6 +79,20 @@ struct Client::State {
     }
     return tl::unexpected(answer.error());
   }
+
+  /// No later answer is below the result, or from a block that its generations have lost.
+  Result<RegistryAnswer> fetch_head() {
+    Hash challenge;
+    get_native_random_source().fill_bytes(challenge.bytes);
+    return run_query<HeadAnswer>(HeadQuery{challenge}, std::nullopt).map(&HeadAnswer::registry);
+  }
+
+  /// A caller that names the producer asks for that producer's state.
+  template <typename Value>
+  Result<Value> run_current_query(Query query, std::optional<uint32_t> producer_index) {
+    if (!producer_index) PROOFLEDGER_RETURN_IF_ERROR(fetch_head());
+    return run_query<Value>(std::move(query), producer_index);
+  }
 };
 
 Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContext> chain,
@@ -184,11 +198,12 @@ Result<std::vector<SubmissionResult>> Client::submit_and_wait(std::span<const Tr
 }
 
 Result<LookupAnswer> Client::look_up_transaction(const TransactionKey& key, std::optional<uint32_t> producer_index) {
-  return state_->run_query<LookupAnswer>(LookupQuery{key}, producer_index);
+  return state_->run_current_query<LookupAnswer>(LookupQuery{key}, producer_index);
 }
 
 Result<std::vector<TransactionStatus>> Client::fetch_statuses(std::span<const StatusRequest> requests,
                                                               std::optional<uint32_t> producer_index) {
+  if (!producer_index && !requests.empty()) PROOFLEDGER_RETURN_IF_ERROR(state_->fetch_head());
   const auto fetch_once = [&](std::span<const StatusRequest> subset) -> Result<std::vector<TransactionStatus>> {
     BulkLookup lookup(subset);
     while (!lookup.is_complete()) {
@@ -199,8 +214,9 @@ Result<std::vector<TransactionStatus>> Client::fetch_statuses(std::span<const St
         return tl::unexpected(answer.error());
       }
     }
-    return verify_statuses(subset, lookup.get_answer(),
-                           [&](const AccountProofQuery& query) { return prove_nonces(query, producer_index); });
+    return verify_statuses(subset, lookup.get_answer(), [&](const AccountProofQuery& query) {
+      return state_->run_query<AccountProofAnswer>(query, producer_index);
+    });
   };
   // A second producer confirms only an answer without any receipt, so the rest is requested until it gains none.
   std::vector<TransactionStatus> statuses(requests.size());
@@ -225,11 +241,12 @@ Result<AccountProofAnswer> Client::prove_account(AccountId account_id, std::opti
 
 Result<AccountProofAnswer> Client::prove_nonces(const AccountProofQuery& query,
                                                 std::optional<uint32_t> producer_index) {
-  return state_->run_query<AccountProofAnswer>(query, producer_index);
+  return state_->run_current_query<AccountProofAnswer>(query, producer_index);
 }
 
 Result<RegistryAnswer> Client::prove_registry(std::optional<uint32_t> producer_index) {
-  Result<RegistryAnswer> answer = state_->run_query<RegistryAnswer>(RegistryQuery(), producer_index);
+  Result<RegistryAnswer> answer =
+      producer_index ? state_->run_query<RegistryAnswer>(RegistryQuery(), producer_index) : state_->fetch_head();
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   const BlockHeader& header = answer->finality.headers.front();
   const std::scoped_lock lock(state_->signing_context_mutex);
@@ -250,8 +267,8 @@ Result<SigningContext> Client::get_signing_context() {
 }
 
 Result<PaymentsAnswer> Client::prove_payments(AccountId account_id, std::span<const PaymentId> ids) {
-  return state_->run_query<PaymentsAnswer>(PaymentsQuery{account_id, {ids.begin(), ids.end()}, ProofScope::all_ids},
-                                           std::nullopt);
+  return state_->run_current_query<PaymentsAnswer>(
+      PaymentsQuery{account_id, {ids.begin(), ids.end()}, ProofScope::all_ids}, std::nullopt);
 }
 
 Result<FinalityProof> Client::fetch_headers(Height first_height, std::optional<uint32_t> producer_index) {

@@ -106,6 +106,9 @@ std::optional<Height> find_state_height(const Query& query, const Answer& answer
           [](const auto&, const OneOf<AccountProofAnswer, RegistryAnswer> auto& result) -> StateHeight {
             return result.finality.headers.front().height;
           },
+          [](const auto&, const HeadAnswer& result) -> StateHeight {
+            return result.registry.finality.headers.front().height;
+          },
           [](const auto&, const LookupAnswer& result) {
             return result.receipt ? StateHeight() : result.finalized_height;
           },
@@ -149,6 +152,7 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
             return verify_account_proof(result.proof, result.finality.headers.front().state_root);
           },
           [&](const RegistryQuery&, const RegistryAnswer& result) { return verifier.verify_registry(result); },
+          [&](const HeadQuery& head, const HeadAnswer& result) { return verifier.verify_head(head.challenge, result); },
           [&](const HeadersQuery& headers, const FinalityProof& result) -> Status {
             PROOFLEDGER_RETURN_IF_ERROR(verifier.verify_finality(result));
             return expect_subject(result.headers.front().height == headers.first_height, "first height");

@@ -15,7 +15,8 @@ FinalityVerifier::FinalityVerifier(const ChainContext& chain)
       genesis_currencies_(chain.genesis.currencies) {}
 
 FinalityVerifier::FinalityVerifier(const EpochHistory& epochs, std::function<void(const FinalityProof&)> on_verified)
-    : verify_certificate_(std::bind_front(&EpochHistory::verify_certificate, &epochs)),
+    : epochs_(&epochs),
+      verify_certificate_(std::bind_front(&EpochHistory::verify_certificate, &epochs)),
       on_verified_(std::move(on_verified)),
       genesis_currencies_(epochs.get_chain()->genesis.currencies) {}
 
@@ -25,9 +26,41 @@ Status FinalityVerifier::verify_registry(const RegistryAnswer& answer) {
                                answer.finality.headers.front().state_root);
 }
 
+Status FinalityVerifier::verify_head(const Hash& challenge, const HeadAnswer& answer) {
+  const FinalityProof& finality = answer.registry.finality;
+  PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(finality));
+  const BlockHeader& header = finality.headers.front();
+  const auto chain = find_chain_after(*epochs_, header);
+  PROOFLEDGER_RETURN_IF_ERROR(chain);
+  // This comes first, so that a replayed block does not count as one that the client has seen.
+  PROOFLEDGER_RETURN_IF_ERROR(
+      verify_read_certificate(**chain, challenge, answer.certificate, answer.ancestors, header));
+  PROOFLEDGER_RETURN_IF_ERROR(verify_registry(answer.registry));
+  head_height_ = header.height;
+  generations_ = answer.registry.proof.registry.generations;
+  return {};
+}
+
+// Each epoch has its own views, so those that ended the earlier epochs count too.
+bool FinalityVerifier::is_certificate_void(const FinalityProof& proof, const Generation& generation) const {
+  const Vote& vote = proof.certificate.vote;
+  if (proof.headers.front().height <= generation.lock_height || vote.rank.view >= generation.number) return false;
+  return std::ranges::none_of(epochs_->read_handovers(0, SIZE_MAX), [&](const Handover& handover) {
+    return handover.delta.epoch < vote.epoch && handover.finality.certificate.vote.rank.view >= generation.number;
+  });
+}
+
 Status FinalityVerifier::verify_finality(const FinalityProof& proof) {
   PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(proof));
   PROOFLEDGER_RETURN_IF_ERROR(verify_cached_certificate(proof.certificate));
+  const Height height = proof.headers.front().height;
+  for (const Generation& generation : generations_) {
+    // Below the head, the blocks that survive such a generation have void certificates too.
+    const bool may_survive = (generation.keeps_certificates || generation.lock_height == 0) && height < head_height_;
+    if (!may_survive && is_certificate_void(proof, generation)) {
+      return make_error("block_lost", "generation {} has lost block {}", generation.number, height);
+    }
+  }
   if (on_verified_) on_verified_(proof);
   return {};
 }

@@ -24,18 +24,27 @@ class FinalityVerifier {
   /// See the free function verify_receipt().
   Status verify_receipt(const Receipt& receipt);
   Status verify_registry(const RegistryAnswer& answer);
+  /// Also verifies that the block is current. From then on, a proof fails with "block_lost" if that block's generations
+  /// show it to be lost. The verifier must have an EpochHistory.
+  Status verify_head(const Hash& challenge, const HeadAnswer& answer);
 
   uint64_t get_signature_check_count() const { return signature_check_count_; }
 
  private:
   Status verify_cached_certificate(const QuorumCertificate& certificate);
+  /// Returns true if the certificate precedes `generation`, and the first header is above its lock.
+  bool is_certificate_void(const FinalityProof& proof, const Generation& generation) const;
 
+  const EpochSource* epochs_ = nullptr;
   std::function<Status(const QuorumCertificate&)> verify_certificate_;
   std::function<void(const FinalityProof&)> on_verified_;
   std::vector<Currency> genesis_currencies_;
   std::set<Hash> verified_certificates_;
   std::deque<Hash> eviction_order_;
   uint64_t signature_check_count_ = 0;
+  // Of the last verify_head().
+  Height head_height_ = 0;
+  std::vector<Generation> generations_;
 };
 
 /// Checks that `record` names the sender and exactly the nonces of `transaction`. It does not compare the hash.

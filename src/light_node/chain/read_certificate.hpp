@@ -39,4 +39,9 @@ Hash hash_head_claim(const Hash& chain_id, const Hash& challenge_root, const Sig
 bool verify_signed_head(const ChainContext& chain, const Hash& challenge_root, const SignedHead& head,
                         const Hash& header_hash);
 
+/// Fails with "read_certificate_invalid" unless a read quorum of `chain` has signed `challenge`, each holder with
+/// `header` or one of its `ancestors` as its head. `chain` is that of the blocks after `header`.
+Status verify_read_certificate(const ChainContext& chain, const Hash& challenge, const ReadCertificate& certificate,
+                               std::span<const BlockHeader> ancestors, const BlockHeader& header);
+
 }  // namespace proofledger

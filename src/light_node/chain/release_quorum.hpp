@@ -9,6 +9,9 @@ namespace proofledger {
 /// them gives its receipts or state to a client.
 size_t compute_release_count(const Membership& membership);
 
+/// Returns the size of a read quorum, which shares an honest holder with every release quorum.
+size_t compute_read_count(const Membership& membership);
+
 /// Returns true if the distinct members `holder_indexes` are a release quorum, in at least two failure domains.
 bool has_release_quorum(const Membership& membership, std::span<const uint32_t> holder_indexes);
 

@@ -77,6 +77,18 @@ RegistryAnswer FakeLedger::prove_registry() {
           finality};
 }
 
+HeadAnswer certify_registry(const TestChain& chain, const Hash& challenge, RegistryAnswer registry) {
+  HeadAnswer answer{std::move(registry), {.challenge_count = 1}};
+  const BlockHeader& header = answer.registry.finality.headers.front();
+  const ChainContext& context = chain.get_context();
+  for (uint32_t index = 0; index < context.membership.producers.size(); ++index) {
+    SignedHead& head = answer.certificate.heads.emplace_back(SignedHead{index, header.height});
+    const Hash claim = hash_head_claim(context.chain_id, hash_challenge(challenge), head, hash_header(header));
+    head.signature = chain.get_signing_key(make_producer_id(index)).sign(claim.bytes);
+  }
+  return answer;
+}
+
 PaymentsAnswer FakeLedger::prove_payments(const PaymentsQuery& query) {
   const IdProof proof = ledger_.committer->prove_finalized_ids(query.account_id, query.ids);
   std::set<Location> locations;

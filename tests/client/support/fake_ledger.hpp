@@ -6,6 +6,9 @@
 
 namespace proofledger {
 
+/// Every holder signs the block of `registry` as its head.
+HeadAnswer certify_registry(const TestChain& chain, const Hash& challenge, RegistryAnswer registry);
+
 /// The chain that all fake producers share: the real ledger and real certificates, without any protocol.
 class FakeLedger {
  public:
@@ -42,6 +45,7 @@ class FakeLedger {
   // These prove the finalized state.
   AccountProofAnswer prove_account(AccountId account_id);
   RegistryAnswer prove_registry();
+  HeadAnswer certify_head(const Hash& challenge) { return certify_registry(chain_, challenge, prove_registry()); }
   PaymentsAnswer prove_payments(const PaymentsQuery& query);
 
   /// Number of executed blocks that are not final.

@@ -77,6 +77,7 @@ Answer FakeProducer::answer_query(const Query& query) {
           },
           [](const ConflictReport&) -> Answer { return StatusAnswer(); },
           [&](const RegistryQuery&) -> Answer { return ledger_.prove_registry(); },
+          [&](const HeadQuery& head) -> Answer { return ledger_.certify_head(head.challenge); },
           [&](const PaymentsQuery& payments) -> Answer { return ledger_.prove_payments(payments); },
           [](const auto&) -> Answer { return QueryError{"invalid_query", "the fake producer has no history"}; },
           [](const BlockQuery&) -> Answer { return QueryError{"not_found", "the fake ledger has no block data"}; },

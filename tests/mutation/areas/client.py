@@ -2,6 +2,8 @@ from definitions import Mutation, Test, disable_check, disable_condition
 
 ATTEMPTS = "src/clients/client/payment_attempts.cpp"
 GUARD = "src/clients/client/chain_guard.cpp"
+CERTIFICATE = "src/light_node/chain/read_certificate.cpp"
+VERIFIER = "src/clients/client/receipt_verification.cpp"
 PAYER = "src/clients/client/payer.cpp"
 
 
@@ -9,7 +11,20 @@ def list_tests(*names):
     return [Test("client_tests", name) for name in names]
 
 
+REPLAY_TESTS = list_tests("HeadVerifierTest.RejectsEveryPartOfAReplay")
+
 MUTATIONS = [
+    disable_condition("head-without-quorum", CERTIFICATE, "heads.size() < compute_read_count(chain.membership)",
+                      REPLAY_TESTS),
+    disable_condition("head-with-any-ancestors", CERTIFICATE, "hash_header(*parent) != child->parent_hash",
+                      REPLAY_TESTS),
+    disable_condition("head-of-an-ended-epoch", CERTIFICATE, "head.change_height > header.height", REPLAY_TESTS),
+    disable_condition("head-without-signatures", CERTIFICATE, "!verify_signed_head(chain, *root, head, entry->second)",
+                      REPLAY_TESTS),
+    disable_condition("void-certificate-counts", VERIFIER, "is_certificate_void(proof, generation)",
+                      list_tests("HeadVerifierTest.RejectsTheBlocksThatItsGenerationHasLost")),
+    Mutation("kept-certificate-above-the-head", VERIFIER, " && height < head_height_", "",
+             list_tests("HeadVerifierTest.AcceptsKeptCertificatesOnlyBelowTheHead")),
     Mutation("any-claim-confirms-a-refusal", "src/clients/client/submission_tracker.cpp", "if (first_producer ||",
              "if (entry.rejecting_producer || entry.untrusted_receipt_producer ||",
              list_tests("MixedClaimTest.ThirdProducerDecides")),
