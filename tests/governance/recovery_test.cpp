@@ -319,9 +319,15 @@ TEST_F(GenerationDraftTest, GenerationRetiresTheAccountsAboveTheFinalStateOfOver
 }
 
 TEST_F(GenerationDraftTest, DraftWarnsWhileTheHoldersReplayFinalBlocks) {
-  states[make_producer_id(0)].final_height = get_inventory(0).state_height = 5;
-  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "state_outdated"));
+  get_inventory(0).finality_certificate = make_certificate(5);
   get_inventory(1).state_height = 5;
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "state_outdated"));
+  get_inventory(2).state_height = 5;
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+
+  // The holder has replayed its blocks, and they open no account.
+  get_inventory(1).state_height = get_inventory(2).state_height = 0;
+  get_inventory(0).state_height = 5;
   EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
 }
 

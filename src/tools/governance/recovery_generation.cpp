@@ -173,12 +173,14 @@ uint64_t sum_voting_stake(const ReportedRecovery& reported) {
 bool may_retire_final_accounts(const ReportedRecovery& reported) {
   const Height state_height = find_confirmed_value(reported, &HolderInventory::state_height);
   const uint32_t account_count = find_confirmed_value(reported, &HolderInventory::account_count);
-  return may_keep_abandoned_blocks(reported) &&
-         std::ranges::any_of(reported.reports, [&](const SignedReport& signed_report) {
-           const StateReport& report = signed_report.report;
-           return report.node.role == NodeRole::producer &&
-                  (report.state.final_height > state_height || report.state.holder.account_count > account_count);
-         });
+  const auto is_ahead = [&](const SignedReport& signed_report) {
+    const HolderInventory& holder = signed_report.report.state.holder;
+    const Height certified_height = holder.finality_certificate ? holder.finality_certificate->vote.justify_tip.height
+                                                                : reported.chain.base_header.height;
+    return signed_report.report.node.role == NodeRole::producer &&
+           (certified_height > std::max(state_height, holder.state_height) || holder.account_count > account_count);
+  };
+  return may_keep_abandoned_blocks(reported) && std::ranges::any_of(reported.reports, is_ahead);
 }
 
 uint64_t sum_witness_stake(const ReportedRecovery& reported) {

@@ -43,7 +43,7 @@ uint64_t sum_witness_stake(const ReportedRecovery& reported);
 /// Returns true if the recovery names a process, and the reports do not prove that its lock covers every final block.
 bool are_witnesses_missing(const ReportedRecovery& reported);
 
-/// Returns true if the generation retires accounts from a state below the final height of some holder.
+/// Returns true if the generation retires accounts that a holder's certified blocks open, or may open in its replay.
 bool may_retire_final_accounts(const ReportedRecovery& reported);
 
 /// Returns nothing unless witnesses are missing, an earlier generation is pending, choices.declares_loss is set, or
