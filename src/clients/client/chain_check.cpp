@@ -12,7 +12,8 @@ Height find_kept_height(const Registry& registry, uint64_t generation) {
   const std::vector<Generation>& generations = registry.generations;
   if (generation != 0 && std::ranges::count(generations, generation, &Generation::number) == 0) return 0;
   const auto successor = std::ranges::upper_bound(generations, generation, {}, &Generation::number);
-  return successor == generations.end() ? 0 : successor->lock_height;
+  if (successor == generations.end()) return 0;
+  return std::ranges::min_element(successor, generations.end(), {}, &Generation::lock_height)->lock_height;
 }
 
 }  // namespace
