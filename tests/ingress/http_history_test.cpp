@@ -94,13 +94,11 @@ TEST_F(HttpHistoryTest, StreamEndsAtToHeight) {
 
 TEST_F(HttpHistoryTest, LongPollEndsWhenItsClientDisconnects) {
   commit_transfers(1);
-  const std::stop_source connection;
-  const CancellableResponder responder{[this](HttpResponse response) { responses.push_back(std::move(response)); },
-                                       connection.get_token()};
+  const CancellableResponder responder{[this](HttpResponse response) { responses.push_back(std::move(response)); }};
   handler({"GET", "/v1/outcomes", {{"cursor", "2-0"}, {"timeout_ms", "25000"}}}, responder);
   run_for(1s);
   EXPECT_TRUE(responses.empty());
-  connection.request_stop();
+  responder.cancellation->cancel_request();
   run_for();
   EXPECT_EQ(take_body(200).at("next_cursor"), "2-0");
 }

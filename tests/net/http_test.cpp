@@ -1,10 +1,16 @@
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
+#include <boost/asio/ssl/context.hpp>
 #include <boost/json/parse.hpp>
 #include <deque>
 #include <future>
 
+#include "net/certificate_authority.hpp"
+#include "net/http_cancellation.hpp"
+#include "net/http_connection_table.hpp"
 #include "net/test_host.hpp"
+#include "net/tls.hpp"
 
 namespace proofledger {
 namespace {
@@ -252,6 +258,127 @@ TEST_F(HttpTest, AuthenticatedConnectionsDoNotLockOutANewOne) {
     sockets.push_back(LoopbackSocket::connect_to(port));
     sockets.back().write_bytes(as_byte_span("GET /echo HTTP/1.1\r\n\r\n"));
     ASSERT_FALSE(sockets.back().read_bytes().empty());
+  }
+}
+
+TEST_F(HttpTest, TokenAtTheConnectionLimitIsRefusedAndNoRequestIsEvicted) {
+  ASSERT_TRUE(start_server({.connection_count_max = 8, .io_timeout = 1h}));
+  std::deque<LoopbackSocket> sockets;
+  while (sockets.size() < 7) {
+    sockets.push_back(LoopbackSocket::connect_to(port));
+    sockets.back().write_bytes(as_byte_span("GET /deferred HTTP/1.0\r\nAuthorization: Bearer a\r\n\r\n"));
+    ASSERT_TRUE(wait_until([&] { return host.call([&](Host&) { return deferred_responders.size(); }) == sockets.size(); }));
+  }
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_THAT(exchange_text("GET /echo HTTP/1.1\r\nAuthorization: Bearer b\r\n\r\n"),
+                testing::AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After: 1"), HasSubstr("overloaded")));
+    EXPECT_EQ(send_request("/echo").value().status, 201);
+  }
+  for (const HttpResponder& respond : host.call([&](Host&) { return deferred_responders; })) respond({.body = "paid"});
+  for (const LoopbackSocket& socket : sockets) EXPECT_THAT(socket.read_to_end(), EndsWith("paid"));
+}
+
+TEST(HttpConnectionTableTest, EvictsOnlyIdleConnections) {
+  HttpConnectionTable table(4);
+  std::vector<ConnectionId> evicted_ids;
+  const auto add_connection = [&](ConnectionId id, const char* source) {
+    table.add_connection(id, source, [&, id] { evicted_ids.push_back(id); });
+    return table.try_mark_busy(id) && table.try_authenticate(id);
+  };
+  for (const ConnectionId id : {1, 2, 3}) ASSERT_TRUE(add_connection(id, "a"));
+  EXPECT_FALSE(add_connection(4, "b"));
+  // The reserve has one connection, which is busy.
+  EXPECT_FALSE(add_connection(5, "c"));
+  EXPECT_THAT(evicted_ids, testing::ElementsAre(5));
+  table.mark_idle(4);
+  table.mark_idle(3);
+  table.mark_idle(2);
+  EXPECT_FALSE(add_connection(6, "a"));
+  table.remove_connection(6);
+  EXPECT_TRUE(add_connection(7, "b"));
+  EXPECT_THAT(evicted_ids, testing::ElementsAre(5, 4, 3));
+  EXPECT_FALSE(table.try_mark_busy(3));
+}
+
+TEST_F(HttpTest, SendsPartsAsChunksAndKeepsTheConnection) {
+  ASSERT_TRUE(start_server());
+  const auto socket = LoopbackSocket::connect_to(port);
+  socket.write_bytes(as_byte_span("GET /deferred HTTP/1.1\r\n\r\nGET /echo HTTP/1.0\r\n\r\n"));
+  const HttpResponder respond = wait_for_deferred_request();
+  respond({.on_sent = [=] { respond({.body = "first", .on_sent = [=] { respond({.body = "last"}); }}); }});
+  EXPECT_THAT(socket.read_to_end(), HasSubstr("chunked\r\n\r\n5\r\nfirst\r\n4\r\nlast\r\n0\r\n\r\nHTTP/1.1 201"));
+}
+
+TEST_F(HttpTest, NextPartWaitsForTheReader) {
+  ASSERT_TRUE(start_server());
+  const auto socket = LoopbackSocket::connect_to(port);
+  socket.write_bytes(as_byte_span("GET /deferred HTTP/1.0\r\n\r\n"));
+  const HttpResponder respond = wait_for_deferred_request();
+  std::atomic<bool> is_sent = false;
+  const std::string body(size_t{40} << 20, 'x');
+  respond({.body = body, .on_sent = [&] {
+             is_sent = true;
+             respond({.body = "end"});
+           }});
+  EXPECT_EQ(send_request("/echo").value().status, 201);
+  EXPECT_FALSE(is_sent);
+  EXPECT_TRUE(socket.read_to_end().ends_with("\r\n\r\n" + body + "end"));
+}
+
+TEST_F(HttpTest, ClosingTheConnectionCancelsItsRequest) {
+  ASSERT_TRUE(start_server());
+  for (const size_t unread_size : {0, 40'000}) {
+    std::atomic<bool> is_cancelled = false;
+    {
+      const auto socket = LoopbackSocket::connect_to(port);
+      socket.write_bytes(as_byte_span("GET /deferred HTTP/1.1\r\n\r\n" + std::string(unread_size, 'x')));
+      const HttpResponder respond = wait_for_deferred_request();
+      host.call([&](Host&) {
+        EXPECT_FALSE(is_request_cancelled(respond));
+        find_cancellation(respond)->on_cancelled = [&] { is_cancelled = true; };
+        deferred_responders.clear();
+      });
+    }
+    EXPECT_TRUE(wait_until([&] { return is_cancelled.load(); })) << unread_size;
+  }
+}
+
+TEST_F(HttpTest, ResumesTlsSessionsAndThoseOfTls13AfterARestart) {
+  const CertificateAuthority authority;
+  const std::string pem = authority.issue_server_pem({"127.0.0.1"});
+  const HttpsContext client_context = create_https_client_context(authority.format_certificate_pem()).value();
+  const LoopbackSocket restarted_port = LoopbackSocket::reserve_port();
+  for (const LoopbackSocket* server_port : {&port, &restarted_port}) {
+    ASSERT_TRUE(host.call([&](Host& running) {
+      return running.serve_http(server_port->get_address(), {}, [](const auto&, const auto&) { return false; },
+                                {create_https_context(pem, pem).value()});
+    }));
+  }
+  std::shared_ptr<SSL_SESSION> ticket;
+  const auto is_resumed_at = [&](const LoopbackSocket& server_port) {
+    const auto socket = LoopbackSocket::connect_to(server_port);
+    TlsSession session(client_context->native_handle(), /*is_dialler=*/true);
+    SSL_set_session(session.get_handle(), ticket.get());
+    std::string response;
+    const auto send_text = [&] { return session.encrypt(as_byte_span("GET / HTTP/1.0\r\n\r\n")); };
+    const auto append_text = [&](ByteSpan text) {
+      response += as_string_view(text);
+      return Status();
+    };
+    for (Bytes input; session.decrypt(input, send_text, append_text); input = socket.read_bytes()) {
+      socket.write_bytes(std::exchange(session.get_output(), {}));
+    }
+    EXPECT_THAT(response, StartsWith("HTTP/1.1 404"));
+    SSL_shutdown(session.get_handle());
+    ticket.reset(SSL_get1_session(session.get_handle()), SSL_SESSION_free);
+    return SSL_session_reused(session.get_handle()) == 1;
+  };
+  for (const int version : {TLS1_3_VERSION, TLS1_2_VERSION}) {
+    SSL_CTX_set_max_proto_version(client_context->native_handle(), version);
+    ticket.reset();
+    EXPECT_FALSE(is_resumed_at(port));
+    EXPECT_TRUE(is_resumed_at(port));
+    EXPECT_EQ(is_resumed_at(restarted_port), version == TLS1_3_VERSION);
   }
 }
 

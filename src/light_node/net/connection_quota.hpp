@@ -5,11 +5,47 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 namespace proofledger {
 
 /// Later connections have higher ids.
 using ConnectionId = uint64_t;
+
+/// Orders connections for eviction: first the least recently inserted one of the source address that has the most.
+class EvictionOrder {
+ public:
+  size_t get_size() const { return positions_.size(); }
+  size_t count_connections(const std::string& source) const;
+  /// These two require a connection.
+  ConnectionId get_first_connection() const { return ranking_.begin()->second->front().id; }
+  size_t get_largest_source_size() const { return ranking_.begin()->second->size(); }
+
+  void insert_connection(ConnectionId id, const std::string& source);
+  /// Returns the source of `id`, if it was present.
+  std::optional<std::string> extract_connection(ConnectionId id);
+
+ private:
+  struct Entry {
+    ConnectionId id = 0;
+    uint64_t sequence = 0;
+  };
+  /// In ascending order of sequence.
+  using Entries = std::list<Entry>;
+  using EntriesBySource = std::map<std::string, Entries>;
+  struct Position {
+    EntriesBySource::iterator source;
+    Entries::iterator entry;
+  };
+  using Rank = std::pair<size_t, uint64_t>;
+
+  static Rank get_rank(const Entries& entries) { return {SIZE_MAX - entries.size(), entries.front().sequence}; }
+
+  EntriesBySource entries_by_source_;
+  std::map<Rank, const Entries*> ranking_;
+  std::unordered_map<ConnectionId, Position> positions_;
+  uint64_t next_sequence_ = 0;
+};
 
 /// Bounds a set of connections. A new connection is always admitted, at the cost of the least recently active one of
 /// the source that has the most, so that a flood from a few addresses displaces only itself. That one is
@@ -27,29 +63,9 @@ class ConnectionQuota {
   void remove_connection(ConnectionId id);
 
  private:
-  struct Activity {
-    ConnectionId id = 0;
-    uint64_t sequence = 0;
-  };
-  /// Each list is in ascending order of sequence.
-  using ActivitiesBySource = std::map<std::string, std::list<Activity>>;
-  struct Position {
-    ActivitiesBySource::iterator source;
-    std::list<Activity>::iterator activity;
-  };
-  struct Group {
-    ActivitiesBySource activities_by_source;
-    std::map<ConnectionId, Position> positions;
-
-    void insert_connection(const std::string& source, Activity activity);
-    /// Returns the source of `id`, if the group had it.
-    std::optional<std::string> extract_connection(ConnectionId id);
-  };
-
   size_t count_max_;
-  uint64_t next_sequence_ = 0;
-  Group unauthenticated_;
-  Group authenticated_;
+  EvictionOrder unauthenticated_;
+  EvictionOrder authenticated_;
 };
 
 }  // namespace proofledger

@@ -17,6 +17,9 @@
 namespace proofledger {
 namespace {
 
+/// For holders, provers and the validators that later epochs add.
+constexpr size_t other_member_link_count = 512;
+
 void raise_descriptor_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
@@ -24,7 +27,7 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-/// HTTP connections, handshakes and clients each get at most a quarter, which leaves one for members.
+/// Handshakes, clients and members each get at most a quarter, and HTTP connections get the rest.
 size_t fit_to_descriptor_limit(size_t connection_count) {
   return std::min(connection_count, get_inbound_descriptor_limit() / 4);
 }
@@ -48,6 +51,8 @@ class NativeHost final : public Host, private Scheduler {
   Status open_transport(const ChainContext& chain, HostOptions options) {
     options.handshake_count_max = fit_to_descriptor_limit(options.handshake_count_max);
     options.client_count_max = fit_to_descriptor_limit(options.client_count_max);
+    link_count_max_ = options.handshake_count_max + options.client_count_max +
+                      fit_to_descriptor_limit(chain.membership.validators.size() + other_member_link_count);
     auto listener = options.listen_address.empty() ? nullptr : Listener::open(protocol_loop_, options.listen_address);
     PROOFLEDGER_RETURN_IF_ERROR(listener);
     const auto select_loop = std::bind_front(&NativeHost::select_network_loop, this);
@@ -64,7 +69,7 @@ class NativeHost final : public Host, private Scheduler {
   Status serve_http(const std::string& address, const HttpLimits& limits, HttpHandler handler,
                     const HttpSecurity& security) override {
     HttpServer::Options options{address, limits, security, static_cast<unsigned>(network_loops_.size())};
-    options.limits.connection_count_max = fit_to_descriptor_limit(limits.connection_count_max);
+    options.limits.connection_count_max = std::min(limits.connection_count_max, get_inbound_descriptor_limit() - link_count_max_);
     if (options.limits.connection_count_max < limits.connection_count_max) {
       logger_.warn("the descriptor limit (RLIMIT_NOFILE) allows only {} HTTP connections instead of {}",
                    options.limits.connection_count_max, limits.connection_count_max);
@@ -154,6 +159,7 @@ class NativeHost final : public Host, private Scheduler {
   ClientDispatcher client_dispatcher_{protocol_loop_};
   std::vector<EventLoop> network_loops_;
   size_t selected_loop_count_ = 0;
+  size_t link_count_max_ = 0;
   std::vector<std::thread> network_threads_;
   std::list<ThreadJobQueue> job_queues_;
   bool is_running_ = false;

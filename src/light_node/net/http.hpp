@@ -34,6 +34,10 @@ struct HttpResponse {
   std::string body;
   /// In addition to Content-Type, Content-Length and Connection.
   std::map<std::string, std::string> headers;
+  /// If set, `body` is a part of a longer one, and the responder takes the next part once this has run on the handler's
+  /// thread. A part without it is the last, and may come at any time. Only the first part's status and headers count.
+  /// Any thread may destroy it.
+  std::function<void()> on_sent;
 };
 
 struct HttpLimits {
@@ -42,10 +46,11 @@ struct HttpLimits {
   size_t buffered_body_size_max = size_t{256} << 20;
   /// Likewise for large responses that their clients have not read. One token gets at most half of either.
   size_t buffered_response_size_max = size_t{256} << 20;
-  size_t connection_count_max = 1024;
+  /// See HttpConnectionTable.
+  size_t connection_count_max = 81'920;
   /// Limits each of: the idle time before a request, the request from its first byte, and sending a response.
   Duration io_timeout = 30s;
-  /// A request that its handler has not completed by then gets 504.
+  /// A request that its handler has not completed by then gets 504. It also limits the time between two parts.
   Duration handler_timeout = 120s;
 };
 
@@ -56,7 +61,7 @@ struct HttpSecurity {
   std::function<std::optional<HttpResponse>(const HttpRequest&)> check_header;
 };
 
-/// Completes a request. Call it once, from any thread, before the Host is destroyed.
+/// Completes a request. Call it once, or once for each part, from any thread, before the Host is destroyed.
 using HttpResponder = std::function<void(HttpResponse)>;
 /// Returns false, without using the responder, if the request's path is not one of this handler's.
 using HttpHandler = std::function<bool(const HttpRequest&, const HttpResponder&)>;

@@ -2,20 +2,17 @@
 
 #include <thread>
 
-#include "net/connection_quota.hpp"
 #include "net/http_session.hpp"
 
 namespace proofledger {
 namespace {
 
-/// The listener's thread keeps the list of sessions.
 class ThreadedHttpServer final : public HttpServer {
  public:
   ThreadedHttpServer(EventLoop& handler_loop, ClientDispatcher& dispatcher, const Options& options, HttpHandler handler)
-      : context_{options.limits, options.security, std::move(handler), dispatcher},
+      : context_{options.limits, options.security, std::move(handler), handler_loop, dispatcher},
         loops_(options.thread_count),
-        listener_loop_(loops_.empty() ? handler_loop : loops_.front()),
-        quota_(options.limits.connection_count_max) {}
+        listener_loop_(loops_.empty() ? handler_loop : loops_.front()) {}
   ~ThreadedHttpServer() override { shut_down(); }
 
   Status listen(const std::string& address) {
@@ -41,31 +38,8 @@ class ThreadedHttpServer final : public HttpServer {
   }
 
  private:
-  struct Connection {
-    EventLoop* loop = nullptr;
-    std::weak_ptr<HttpSession> session;
-  };
-
   void accept_socket(EventLoop& loop, TcpSocket socket, const std::string& source) {
-    const ConnectionId id = next_id_++;
-    const auto session = HttpSession::create(
-        loop, std::move(socket), source, context_,
-        {.on_active = [this, id] { listener_loop_.post([this, id] { quota_.mark_active(id); }); },
-         .on_authenticated = [this, id] { listener_loop_.post([this, id] { quota_.mark_authenticated(id); }); },
-         .on_closed = [this, id] { listener_loop_.post([this, id] { remove_connection(id); }); }});
-    connections_.emplace(id, Connection{&loop, session});
-    loop.post([session] { session->start(); });
-    if (const auto evicted_id = quota_.add_connection(id, source)) {
-      const Connection& evicted = connections_.at(*evicted_id);
-      evicted.loop->post([weak_session = evicted.session] {
-        if (const auto open_session = weak_session.lock()) open_session->close();
-      });
-    }
-  }
-
-  void remove_connection(ConnectionId id) {
-    quota_.remove_connection(id);
-    connections_.erase(id);
+    start_http_session(loop, std::move(socket), next_id_++, source, context_);
   }
 
   HttpServerContext context_;
@@ -73,8 +47,6 @@ class ThreadedHttpServer final : public HttpServer {
   EventLoop& listener_loop_;
   std::unique_ptr<Listener> listener_;
   std::vector<std::thread> threads_;
-  ConnectionQuota quota_;
-  std::map<ConnectionId, Connection> connections_;
   ConnectionId next_id_ = 0;
 };
 

@@ -83,7 +83,7 @@ const BIO_METHOD* TlsSession::get_bio_method() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context, bool is_dialler) : ssl_(SSL_new(context.context_.get()), SSL_free) {
+TlsSession::TlsSession(SSL_CTX* context, bool is_dialler) : ssl_(SSL_new(context), SSL_free) {
   BIO* bio = BIO_new(get_bio_method());
   assert_success(ssl_ && bio != nullptr, "create a session");
   BIO_set_data(bio, this);

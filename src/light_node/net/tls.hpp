@@ -30,7 +30,9 @@ class TlsContext {
 /// else: the caller must compare get_peer_key() with the key that it trusts.
 class TlsSession {
  public:
-  TlsSession(const TlsContext& context, bool is_dialler);
+  TlsSession(const TlsContext& context, bool is_dialler) : TlsSession(context.context_.get(), is_dialler) {}
+  /// For HTTPS, whose versions and certificate checks are those of `context`.
+  TlsSession(SSL_CTX* context, bool is_dialler);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -43,6 +45,7 @@ class TlsSession {
   /// The ciphertext to send. The caller removes what it sends.
   Bytes& get_output() { return output_; }
 
+  SSL* get_handle() const { return ssl_.get(); }
   /// Returns the key of the peer's certificate, or nothing if it sent none.
   Result<std::optional<PublicKey>> get_peer_key() const;
 

@@ -1,0 +1,74 @@
+#include "net/http_connection_table.hpp"
+
+#include <algorithm>
+
+namespace proofledger {
+namespace {
+
+/// With a smaller reserve, unauthenticated connections can also take unused capacity, up to this number.
+constexpr size_t borrowed_count_max = 1024;
+
+}  // namespace
+
+HttpConnectionTable::HttpConnectionTable(size_t count_max)
+    : count_max_(count_max), reserved_count_(std::max<size_t>(count_max / 8, 1)) {}
+
+void HttpConnectionTable::add_connection(ConnectionId id, const std::string& source, Callback on_evicted) {
+  const std::scoped_lock lock(mutex_);
+  connections_.emplace(id, Connection{source, std::move(on_evicted), &unauthenticated_});
+  unauthenticated_.idle_connections.insert_connection(id, source);
+  const size_t unused_count = std::min(count_max_ - authenticated_.connection_count, borrowed_count_max);
+  if (++unauthenticated_.connection_count <= std::max(reserved_count_, unused_count)) return;
+  extract_connection(unauthenticated_.idle_connections.get_first_connection())();
+}
+
+bool HttpConnectionTable::try_authenticate(ConnectionId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end()) return false;
+  Connection& connection = entry->second;
+  if (connection.pool == &authenticated_) return true;
+  if (authenticated_.connection_count >= std::max<size_t>(count_max_ - reserved_count_, 1)) {
+    const EvictionOrder& idle = authenticated_.idle_connections;
+    if (idle.get_size() == 0 || idle.get_largest_source_size() < idle.count_connections(connection.source) + 2) {
+      return false;
+    }
+    extract_connection(idle.get_first_connection())();
+  }
+  unauthenticated_.idle_connections.extract_connection(id);
+  --unauthenticated_.connection_count;
+  ++authenticated_.connection_count;
+  connection.pool = &authenticated_;
+  return true;
+}
+
+bool HttpConnectionTable::try_mark_busy(ConnectionId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = connections_.find(id);
+  if (entry != connections_.end()) entry->second.pool->idle_connections.extract_connection(id);
+  return entry != connections_.end();
+}
+
+void HttpConnectionTable::mark_idle(ConnectionId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end()) return;
+  EvictionOrder& idle = entry->second.pool->idle_connections;
+  idle.extract_connection(id);
+  idle.insert_connection(id, entry->second.source);
+}
+
+void HttpConnectionTable::remove_connection(ConnectionId id) {
+  const std::scoped_lock lock(mutex_);
+  extract_connection(id);
+}
+
+Callback HttpConnectionTable::extract_connection(ConnectionId id) {
+  const auto entry = connections_.extract(id);
+  if (entry.empty()) return {};
+  entry.mapped().pool->idle_connections.extract_connection(id);
+  --entry.mapped().pool->connection_count;
+  return std::move(entry.mapped().on_evicted);
+}
+
+}  // namespace proofledger
