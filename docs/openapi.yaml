@@ -408,6 +408,52 @@ paths:
             `not_ready`, `index_lagging`, `unavailable` or `timeout`. Another producer may answer.
         default: {$ref: "#/components/responses/CommonProblem"}
 
+  /v1/outcomes/events:
+    get:
+      tags: [client]
+      operationId: subscribeToOutcomes
+      summary: Subscribe to final outcomes
+      description: |
+        Sends the outcomes from `cursor` on as server-sent events, in ledger order, without gaps or repeats, and then each
+        new one when its block is released. Reconnect to any producer or replica with the last `id`.
+
+        | Event | `id` | `data` |
+        |---|---|---|
+        | `outcomes` | The page's `resume_cursor` | An `OutcomePage` of at most 1,000 outcomes. The first comes at once. A page from the history may be empty. |
+        | None, every 45 s | The cursor after the blocks without a selected outcome, if there are new ones | None |
+        | `problem`, which ends the stream | None | The `Problem`: `unauthenticated` after a revocation, `not_ready` if the node falls behind, or an error of a page |
+      parameters:
+        - {name: cursor, in: query, schema: {$ref: "#/components/schemas/ResumeCursor"},
+           description: "The default is the first block that is not final at this node."}
+        - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"},
+           description: "Starts a new stream at this block, instead of `cursor`."}
+        - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/ResumeCursor"},
+           description: "Replaces `cursor` and `from_height`."}
+        - {$ref: "#/components/parameters/KnownBlock"}
+        - {name: account, in: query, schema: {$ref: "#/components/schemas/AccountName"},
+           description: "Only the outcomes on the statement of this account. The default is all accounts of the token."}
+        - {name: receipts, in: query, schema: {type: boolean, default: false},
+           description: "Adds the receipts, those of credits too."}
+      responses:
+        "200":
+          description: The events. The node closes the connection if the client leaves one unread for 30 s.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        "400":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `parameter_invalid`, also for a cursor that a restore has invalidated, as in `getOutcomes`.
+        "404":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `not_found`: the block that `cursor` names is not final at this node, or a restore has lost it.
+        "503":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `not_ready`, `overloaded`, `index_lagging`, `unavailable` or `timeout`. Another node may answer.
+        default: {$ref: "#/components/responses/CommonProblem"}
+
   /v1/blocks/{height}/outcomes:
     get:
       tags: [client]

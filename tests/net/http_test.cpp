@@ -267,7 +267,8 @@ TEST_F(HttpTest, TokenAtTheConnectionLimitIsRefusedAndNoRequestIsEvicted) {
   while (sockets.size() < 7) {
     sockets.push_back(LoopbackSocket::connect_to(port));
     sockets.back().write_bytes(as_byte_span("GET /deferred HTTP/1.0\r\nAuthorization: Bearer a\r\n\r\n"));
-    ASSERT_TRUE(wait_until([&] { return host.call([&](Host&) { return deferred_responders.size(); }) == sockets.size(); }));
+    ASSERT_TRUE(
+        wait_until([&] { return host.call([&](Host&) { return deferred_responders.size(); }) == sockets.size(); }));
   }
   for (int count = 0; count < 20; ++count) {
     EXPECT_THAT(exchange_text("GET /echo HTTP/1.1\r\nAuthorization: Bearer b\r\n\r\n"),

@@ -1,7 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ignoreErrorCodes, LedgerError } from "../errors.js";
-import { defineResponse } from "../format/codec.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { anyTimeMs } from "../session/chain-tracker.js";
@@ -18,7 +17,8 @@ import {
   parseCursor,
   type Position,
 } from "./cursor.js";
-import { createStreamQuery, type ProvenEntry } from "./outcome-page.js";
+import type { ProvenEntry } from "./outcome-page.js";
+import { OutcomeWatch } from "./outcome-watch.js";
 import { type Completeness, PageReader } from "./page-reader.js";
 
 export interface StreamOptions {
@@ -61,11 +61,14 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
     yield* stream.readOutcomes(options.follow ?? true);
   } catch (error) {
     if (options.signal?.aborted !== true) throw error;
+  } finally {
+    stream.watch.close();
   }
 }
 
 /** Reads in rounds. Each ends at a verified recent block, and for an account at the proof of its balance. */
 class OutcomeStream {
+  readonly watch: OutcomeWatch;
   readonly #accountId: number | undefined;
   readonly #cursor: Cursor | undefined;
   readonly #reader: PageReader;
@@ -94,6 +97,7 @@ class OutcomeStream {
       this.#balance = this.#cursor?.account?.balance;
       this.#entryCount = this.#cursor?.account?.entryCount;
     }
+    this.watch = new OutcomeWatch(session, this.#accountId, signal);
     this.#reader = new PageReader(session, {
       account: this.#accountId,
       verify,
@@ -106,7 +110,7 @@ class OutcomeStream {
     const { tracker } = this.session;
     await tracker.fetchHead(this.#reader.createScope());
     if (this.#cursor !== undefined) await confirmCursor(tracker, this.#reader.createScope(), this.#cursor);
-    let pollStartTimeMs = -Infinity;
+    let waitStartTimeMs = -Infinity;
     for (;;) {
       let hasOutcomes = false;
       for await (const outcomes of this.#readRound()) {
@@ -114,11 +118,11 @@ class OutcomeStream {
         yield* outcomes;
       }
       if (!follow) return;
-      // A producer can end each poll at once.
-      const delayMs = pollStartTimeMs + emptyRoundIntervalMs - performance.now();
+      // A producer can end each wait at once.
+      const delayMs = waitStartTimeMs + emptyRoundIntervalMs - performance.now();
       if (!hasOutcomes && delayMs > 0) await sleep(delayMs);
-      pollStartTimeMs = this.#reader.createScope().startTimeMs;
-      await this.#pollProducer();
+      waitStartTimeMs = this.#reader.createScope().startTimeMs;
+      await this.watch.waitForOutcome(this.#position);
       await tracker.fetchHead(this.#reader.createScope());
     }
   }
@@ -194,19 +198,5 @@ class OutcomeStream {
     });
     const summary = await ignoreErrorCodes(query, "pruned", "answer_unconfirmed");
     return summary && BigInt(summary.opening_balance);
-  }
-
-  /** Waits until one producer claims a new outcome, for half an attempt at most. The next round does not rely on it. */
-  async #pollProducer(): Promise<void> {
-    const { pool } = this.session;
-    const producer = pool.getProducer();
-    const query = {
-      ...createStreamQuery(this.session, this.#accountId, this.#position),
-      limit: 1,
-      timeout_ms: pool.attemptTimeoutMs >> 1,
-    };
-    await producer.sendRequest({ path: "/v1/outcomes", query, response: defineResponse({}) }).catch(() => {
-      pool.reportFailure(producer);
-    });
   }
 }

@@ -42,6 +42,8 @@ const responseValueCountMax = 1 << 22;
 const [comma, openingBrace, openingBracket] = Buffer.from(",{[");
 /** Below the 30 s after which a producer closes an idle connection. */
 const idleTimeoutMs = 20_000;
+/** Above two intervals of the heartbeats of an event stream. */
+const eventTimeoutMs = 100_000;
 
 export const safeInteger: Parser<number> = {
   parse(json, path) {
@@ -108,25 +110,53 @@ export class Producer {
     this.#agent.destroy();
   }
 
-  async #exchangeMessages({ path, query = {}, body }: ApiRequest<unknown>) {
-    const timeoutMs = this.#timeoutMs;
-    const url = new URL(this.url + path);
-    for (const [name, value] of Object.entries(query)) if (value !== undefined) url.searchParams.set(name, `${value}`);
-    const method = body === undefined ? "GET" : "POST";
-    const request = this.#protocol.request(url, { method, agent: this.#agent, headers: this.#headers });
-    const timer = setTimeout(() => request.destroy(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
+  /** Yields the text of a stream of server-sent events. It does not keep the process alive, and throws at any other end. */
+  async *readEventStream(
+    path: string,
+    query: ApiRequest<unknown>["query"],
+    signal: AbortSignal,
+  ): AsyncGenerator<string> {
+    const { request, timer, responsePromise } = this.#startRequest({ path, query }, signal);
     try {
-      const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
-        // After a protocol upgrade, Node closes the request without emitting "response" or "error".
-        request.on("close", () => {
-          reject(new Error("the connection closed without a response"));
-        });
-        request.on("response", resolve).on("error", reject).end(JSON.stringify(body));
-      });
+      const response = await responsePromise;
+      clearTimeout(timer);
+      if (response.statusCode !== 200) throw new Error(`the status is ${response.statusCode}, expected 200`);
+      response.socket.unref();
+      request.setTimeout(eventTimeoutMs, () => request.destroy(new Error(`no event within ${eventTimeoutMs} ms`)));
+      yield* response.setEncoding("utf8") as AsyncIterable<string>;
+      throw new Error("the event stream has ended");
+    } finally {
+      clearTimeout(timer);
+      request.destroy();
+    }
+  }
+
+  async #exchangeMessages(request: ApiRequest<unknown>) {
+    const { timer, responsePromise } = this.#startRequest(request);
+    try {
+      const response = await responsePromise;
       return { statusCode: response.statusCode ?? 0, content: await readContent(response) };
     } finally {
       clearTimeout(timer);
     }
+  }
+
+  /** The caller clears `timer`, which ends the request. */
+  #startRequest({ path, query = {}, body }: Omit<ApiRequest<unknown>, "response">, signal?: AbortSignal) {
+    const timeoutMs = this.#timeoutMs;
+    const url = new URL(this.url + path);
+    for (const [name, value] of Object.entries(query)) if (value !== undefined) url.searchParams.set(name, `${value}`);
+    const method = body === undefined ? "GET" : "POST";
+    const request = this.#protocol.request(url, { method, agent: this.#agent, headers: this.#headers, signal });
+    const timer = setTimeout(() => request.destroy(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
+    const responsePromise = new Promise<http.IncomingMessage>((resolve, reject) => {
+      // After a protocol upgrade, Node closes the request without emitting "response" or "error".
+      request.on("close", () => {
+        reject(new Error("the connection closed without a response"));
+      });
+      request.on("response", resolve).on("error", reject).end(JSON.stringify(body));
+    });
+    return { request, timer, responsePromise };
   }
 }
 

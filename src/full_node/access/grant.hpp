@@ -4,6 +4,7 @@
 #include <limits>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "ledger/account.hpp"
@@ -20,6 +21,21 @@ struct AccountRange {
   auto operator<=>(const AccountRange&) const = default;
 };
 
+/// Ascending, and neither overlapping nor adjacent.
+using AccountRangesPtr = std::shared_ptr<const std::vector<AccountRange>>;
+
+/// `ranges` are ascending.
+inline bool contains_account(std::span<const AccountRange> ranges, AccountId account_id) {
+  const auto range = std::ranges::lower_bound(ranges, account_id, {}, &AccountRange::last);
+  return range != ranges.end() && range->first <= account_id;
+}
+
+inline uint64_t count_accounts(std::span<const AccountRange> ranges) {
+  uint64_t count = 0;
+  for (const AccountRange& range : ranges) count += uint64_t{range.last} - range.first + 1;
+  return count;
+}
+
 /// What an authenticated client may do; see docs/operate/access-control.md.
 struct AccessGrant {
   /// Empty for an anonymous client of a development cluster.
@@ -35,10 +51,7 @@ struct AccessGrant {
 
   bool operator==(const AccessGrant&) const = default;
 
-  bool can_read_account(AccountId account_id) const {
-    const auto range = std::ranges::lower_bound(accounts, account_id, {}, &AccountRange::last);
-    return range != accounts.end() && range->first <= account_id;
-  }
+  bool can_read_account(AccountId account_id) const { return contains_account(accounts, account_id); }
   bool can_read_all() const { return accounts.size() == 1 && accounts.front() == AccountRange(); }
   /// Implies can_read_account(), because a submission is answered with the receipt of its nonce.
   bool can_submit_for(AccountId sender) const { return !is_read_only && can_read_account(sender); }

@@ -2,6 +2,8 @@
 
 #include <sodium/crypto_verify_32.h>
 
+#include <atomic>
+
 #include "base/hex.hpp"
 
 namespace proofledger {
@@ -17,7 +19,11 @@ AccessPolicy::AccessPolicy(const std::vector<TokenRecord>& records, bool allows_
     : allows_anonymous_clients_(allows_anonymous_clients) {
   for (const TokenRecord& record : records) {
     entries_[record.grant.token_id.value()] = {record.secret_hash, std::make_shared<const AccessGrant>(record.grant)};
+    if (record.grant.expiry_time_ms) expiry_times_ms_.push_back(*record.grant.expiry_time_ms);
   }
+  std::ranges::sort(expiry_times_ms_);
+  static std::atomic<uint64_t> policy_count = 0;
+  identity_ = ++policy_count;
 }
 
 Result<GrantPtr> AccessPolicy::authenticate_token(std::string_view token, uint64_t wall_time_ms) const {
@@ -37,6 +43,10 @@ Result<GrantPtr> AccessPolicy::authenticate_token(std::string_view token, uint64
 Result<GrantPtr> AccessPolicy::authenticate_anonymous_client() const {
   if (allows_anonymous_clients_) return get_anonymous_grant();
   return make_error("unauthenticated", "this producer requires an API token, and the client sent none");
+}
+
+AccessPolicy::Revision AccessPolicy::get_revision(uint64_t wall_time_ms) const {
+  return {identity_, std::ranges::upper_bound(expiry_times_ms_, wall_time_ms) - expiry_times_ms_.begin()};
 }
 
 bool AccessPolicy::is_current(const AccessGrant& grant, uint64_t wall_time_ms) const {

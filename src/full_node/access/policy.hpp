@@ -19,6 +19,9 @@ struct TokenRecord {
 /// Decides who a client is. A default-constructed policy admits nobody. Immutable.
 class AccessPolicy {
  public:
+  /// The identity of a policy, and the number of its tokens that have expired.
+  using Revision = std::pair<uint64_t, size_t>;
+
   AccessPolicy() = default;
   AccessPolicy(const std::vector<TokenRecord>& records, bool allows_anonymous_clients);
 
@@ -28,6 +31,8 @@ class AccessPolicy {
   Result<GrantPtr> authenticate_anonymous_client() const;
   /// Returns false if the token of `grant` has since been revoked or changed, or has expired.
   bool is_current(const AccessGrant& grant, uint64_t wall_time_ms) const;
+  /// is_current() gives the same results while this stays the same.
+  Revision get_revision(uint64_t wall_time_ms) const;
 
   /// Returns true if the registry has changed since this policy was read, and the new one could not be loaded.
   bool is_outdated() const { return is_outdated_; }
@@ -40,6 +45,9 @@ class AccessPolicy {
   };
 
   std::map<TokenId, Entry> entries_;
+  /// Ascending.
+  std::vector<uint64_t> expiry_times_ms_;
+  uint64_t identity_ = 0;
   bool allows_anonymous_clients_ = false;
   bool is_outdated_ = false;
 };

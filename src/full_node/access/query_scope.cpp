@@ -76,7 +76,8 @@ QueryScope get_scope(const StatementQuery& query) {
 }
 
 QueryScope get_scope(const OutcomesQuery& query) {
-  QueryScope scope{.covers_all_accounts = !query.account_id, .cost = get_page_cost(query.entry_count_max)};
+  QueryScope scope{.covers_all_accounts = !query.account_id && !query.selects_granted_accounts,
+                   .cost = get_page_cost(query.entry_count_max)};
   if (query.includes_receipts) scope.cost *= receipt_cost_factor;
   if (query.account_id) scope.account_ids = {*query.account_id};
   return scope;

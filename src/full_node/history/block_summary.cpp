@@ -38,17 +38,9 @@ std::vector<ChunkPosting> list_postings(const CommittedBlock& block) {
   const BlockOutcomes& outcomes = block.outcomes;
   std::vector<ChunkPosting> partial_postings;
   partial_postings.reserve(2 * outcomes.records.size());
-  uint32_t account_count = block.executed->results.initial_account_count;
-  for (uint32_t index = 0; index < outcomes.records.size(); ++index) {
-    const OutcomeRecord& record = outcomes.records[index];
-    const Transaction& transaction = block.executed->block->transactions[outcomes.transaction_indexes[index]];
-    if (opens_account(transaction, record.outcome)) ++account_count;
-    const bool may_name_missing_cosigner = record.outcome != Outcome::applied;
-    visit_statement_accounts(record, transaction, [&](AccountId account_id, BalanceChange change) {
-      if (may_name_missing_cosigner && account_id != record.sender && account_id >= account_count) return;
-      partial_postings.push_back({account_id, index / chunk_record_count, change});
-    });
-  }
+  visit_block_statements(block, [&](uint32_t index, AccountId account_id, BalanceChange change) {
+    partial_postings.push_back({account_id, index / chunk_record_count, change});
+  });
   sort_by_integer_key(std::span(partial_postings), [](const ChunkPosting& posting) { return posting.account_id; });
 
   std::vector<ChunkPosting> postings;

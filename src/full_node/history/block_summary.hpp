@@ -118,4 +118,21 @@ void collect_chunks(std::span<const BlockSummaryPtr> blocks, const PostingRange&
                     std::vector<ChunkLocation>& chunks);
 BalanceChange sum_changes(std::span<const BlockSummaryPtr> blocks, const PostingRange& range);
 
+/// Calls `visit(outcome_index, account_id, change)` for each entry that the block adds to a statement, in order.
+template <typename Visitor>
+void visit_block_statements(const CommittedBlock& block, const Visitor& visit) {
+  const BlockOutcomes& outcomes = block.outcomes;
+  uint32_t account_count = block.executed->results.initial_account_count;
+  for (uint32_t index = 0; index < outcomes.records.size(); ++index) {
+    const OutcomeRecord& record = outcomes.records[index];
+    const Transaction& transaction = block.executed->block->transactions[outcomes.transaction_indexes[index]];
+    if (opens_account(transaction, record.outcome)) ++account_count;
+    const bool may_name_missing_cosigner = record.outcome != Outcome::applied;
+    visit_statement_accounts(record, transaction, [&](AccountId account_id, BalanceChange change) {
+      if (may_name_missing_cosigner && account_id != record.sender && account_id >= account_count) return;
+      visit(index, account_id, change);
+    });
+  }
+}
+
 }  // namespace proofledger

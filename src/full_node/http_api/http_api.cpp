@@ -6,6 +6,7 @@
 #include "http_api/http_queries.hpp"
 #include "http_api/http_responses.hpp"
 #include "http_api/http_submissions.hpp"
+#include "http_api/subscription_hub.hpp"
 
 namespace proofledger {
 namespace {
@@ -18,31 +19,37 @@ constexpr size_t single_body_size_max = size_t{1} << 20;
 constexpr unsigned bulk_thread_count = 2;
 
 /// Each kind has its own workers, so that polls cannot delay submissions, and pages cannot delay single look-ups.
-enum class RouteKind : uint8_t { submission, batch, lookup, bulk_read };
+enum class RouteKind : uint8_t { submission, batch, lookup, bulk_read, subscription };
 
 struct Route {
   std::string_view method;
   /// "*" matches any one segment.
   std::string_view pattern;
   RouteKind kind;
-  Status (*start)(const HttpExchangePtr&, HttpParameters&, const std::string& body);
+  std::function<Status(const HttpExchangePtr&, HttpParameters&, const std::string& body)> start;
 };
 
-constexpr std::array routes{
-    Route{"POST", "/v1/transactions", RouteKind::submission, submit_transaction},
-    Route{"POST", "/v1/transactions/batch", RouteKind::batch, submit_batch},
-    Route{"POST", "/v1/transactions/status", RouteKind::bulk_read, get_transaction_statuses},
-    Route{"GET", "/v1/transactions/*/*", RouteKind::lookup, get_transaction},
-    Route{"GET", "/v1/accounts/*/payment", RouteKind::lookup, get_payment},
-    Route{"POST", "/v1/payments/status", RouteKind::bulk_read, get_payment_statuses},
-    Route{"GET", "/v1/headers", RouteKind::bulk_read, get_headers},
-    Route{"POST", "/v1/conflicts", RouteKind::submission, report_conflict},
-    Route{"GET", "/v1/accounts/*", RouteKind::lookup, get_account},
-    Route{"GET", "/v1/accounts/*/statement", RouteKind::bulk_read, get_statement},
-    Route{"GET", "/v1/registry", RouteKind::lookup, get_registry},
-    Route{"GET", "/v1/outcomes", RouteKind::bulk_read, get_outcomes},
-    Route{"GET", "/v1/blocks/*/outcomes", RouteKind::bulk_read, get_block_outcomes},
-};
+std::vector<Route> list_routes(const std::shared_ptr<SubscriptionHub>& hub) {
+  const auto subscribe = [hub](const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+    return hub->start_subscription(exchange, parameters);
+  };
+  return {
+      Route{"POST", "/v1/transactions", RouteKind::submission, submit_transaction},
+      Route{"POST", "/v1/transactions/batch", RouteKind::batch, submit_batch},
+      Route{"POST", "/v1/transactions/status", RouteKind::bulk_read, get_transaction_statuses},
+      Route{"GET", "/v1/transactions/*/*", RouteKind::lookup, get_transaction},
+      Route{"GET", "/v1/accounts/*/payment", RouteKind::lookup, get_payment},
+      Route{"POST", "/v1/payments/status", RouteKind::bulk_read, get_payment_statuses},
+      Route{"GET", "/v1/headers", RouteKind::bulk_read, get_headers},
+      Route{"POST", "/v1/conflicts", RouteKind::submission, report_conflict},
+      Route{"GET", "/v1/accounts/*", RouteKind::lookup, get_account},
+      Route{"GET", "/v1/accounts/*/statement", RouteKind::bulk_read, get_statement},
+      Route{"GET", "/v1/registry", RouteKind::lookup, get_registry},
+      Route{"GET", "/v1/outcomes", RouteKind::bulk_read, get_outcomes},
+      Route{"GET", "/v1/blocks/*/outcomes", RouteKind::bulk_read, get_block_outcomes},
+      Route{"GET", "/v1/outcomes/events", RouteKind::subscription, subscribe},
+  };
+}
 
 std::vector<std::string> split_path(std::string_view path) {
   std::vector<std::string> segments;
@@ -67,9 +74,22 @@ std::optional<std::vector<std::string>> match_path(std::span<const std::string> 
 
 /// A row's receipt is larger than its request, and a page has no body at all.
 size_t estimate_memory(RouteKind kind, const HttpRequest& request) {
+  // SubscriptionHub bounds their number instead.
+  if (kind == RouteKind::subscription) return request.body.size();
   const size_t row_size = 2 * request.body.size();
   if (kind != RouteKind::bulk_read) return request_base_size + row_size;
   return 16 * request_base_size + row_size + page_entry_size * HttpParameters({}, request.query).take_limit();
+}
+
+/// A client that reconnects to an event stream repeats its URL, and names the last event in a header.
+std::map<std::string, std::string> get_query(RouteKind kind, const HttpRequest& request) {
+  std::map<std::string, std::string> query = request.query;
+  const auto last_event_id = request.headers.find("last-event-id");
+  if (kind == RouteKind::subscription && last_event_id != request.headers.end()) {
+    query.erase("from_height");
+    query["cursor"] = last_event_id->second;
+  }
+  return query;
 }
 
 /// A header that is pruned or unreadable contradicts nothing. One that is not final here may be lost, so it prevents a
@@ -110,18 +130,19 @@ class ClientApi {
         workers_{HttpWorkers{scheduler.create_job_queue("http-submit", 1)},
                  HttpWorkers{scheduler.create_job_queue("http-batch", bulk_thread_count)},
                  HttpWorkers{scheduler.create_job_queue("http-lookup", 1)},
-                 HttpWorkers{scheduler.create_job_queue("http-bulk", bulk_thread_count)}} {
-    for (const Route& route : routes) patterns_.push_back(split_path(route.pattern));
+                 HttpWorkers{scheduler.create_job_queue("http-bulk", bulk_thread_count)},
+                 HttpWorkers{scheduler.create_job_queue("http-events", bulk_thread_count)}},
+        routes_(list_routes(std::make_shared<SubscriptionHub>(scheduler, service))) {
+    for (const Route& route : routes_) patterns_.push_back(split_path(route.pattern));
   }
 
   bool operator()(const HttpRequest& request, const HttpResponder& responder) const {
     const std::vector<std::string> segments = split_path(request.path);
-    for (size_t index = 0; index < routes.size(); ++index) {
+    for (size_t index = 0; index < routes_.size(); ++index) {
       auto values = match_path(patterns_[index], segments);
       if (!values) continue;
-      HttpParameters parameters(std::move(*values), request.query);
-      if (auto problem = start_exchange(routes.at(index), request, parameters, responder))
-        responder(std::move(*problem));
+      HttpParameters parameters(std::move(*values), get_query(routes_[index].kind, request));
+      if (auto problem = start_exchange(routes_[index], request, parameters, responder)) responder(std::move(*problem));
       return true;
     }
     return false;
@@ -159,7 +180,8 @@ class ClientApi {
   Scheduler& scheduler_;
   ClientService& service_;
   /// By RouteKind.
-  std::array<HttpWorkers, 4> workers_;
+  std::array<HttpWorkers, 5> workers_;
+  std::vector<Route> routes_;
   std::vector<std::vector<std::string>> patterns_;
 };
 

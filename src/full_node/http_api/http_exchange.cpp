@@ -15,7 +15,7 @@ constexpr size_t decoded_size_factor = 2;
 }  // namespace
 
 HttpExchange::HttpExchange(Dependencies dependencies, std::string quota_owner)
-    : dependencies_(std::move(dependencies)), reservation_(dependencies_.workers.quota, std::move(quota_owner)) {}
+    : dependencies_(std::move(dependencies)), quota_owner_(std::move(quota_owner)) {}
 
 void HttpExchange::open_session(ResponseHandler on_notice, std::function<void()> on_overflow) {
   if (!on_overflow) on_overflow = [this] { finish_with_overflow(); };
@@ -83,15 +83,59 @@ void HttpExchange::send_query(Query query, std::function<void(const Answer&)> on
   send_request(QueryRequest{request_id, std::move(query)});
 }
 
+void HttpExchange::set_end_handlers(Callback on_cancelled, Callback on_finished) {
+  on_cancelled_ = std::move(on_cancelled);
+  on_finished_ = std::move(on_finished);
+  const auto handle_cancellation = [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock(); self && self->on_cancelled_) std::exchange(self->on_cancelled_, {})();
+  };
+  if (is_cancelled()) return schedule({}, handle_cancellation);
+  if (RequestCancellation* cancellation = find_cancellation(dependencies_.responder)) {
+    cancellation->on_cancelled = handle_cancellation;
+  }
+}
+
+void HttpExchange::send_events(std::function<HttpResponse()> format_part, Callback on_sent) {
+  on_sent_ = std::move(on_sent);
+  run_on_worker(
+      [this, format_part = std::move(format_part)]() -> std::optional<HttpResponse> {
+        HttpResponse part = format_part();
+        if (part.content_type != event_stream_type) return part;
+        part.on_sent = [weak_self = weak_from_this()] {
+          const auto self = weak_self.lock();
+          if (!self || !self->on_sent_) return;
+          if (std::exchange(self->response_memory_size_, 0) != 0) {
+            self->reservation_.emplace(self->dependencies_.workers.quota, self->quota_owner_);
+          }
+          std::exchange(self->on_sent_, {})();
+        };
+        send_response(std::move(part));
+        return std::nullopt;
+      },
+      [this](std::optional<HttpResponse> problem) {
+        if (problem) finish([response = std::move(*problem)] { return response; });
+      });
+}
+
+void HttpExchange::send_response(HttpResponse response) {
+  const std::scoped_lock lock(responder_mutex_);
+  if (has_responded_) return;
+  has_responded_ = !response.on_sent;
+  if (has_responded_ && has_sent_events_) response.body = fmt::format("event: problem\ndata: {}\n\n", response.body);
+  has_sent_events_ = !has_responded_;
+  dependencies_.responder(std::move(response));
+}
+
 void HttpExchange::finish(std::function<HttpResponse()> format_response) {
   const auto self = shared_from_this();
   timers_.clear();
   answer_handlers_.clear();
   is_finished_ = true;
+  on_cancelled_ = on_sent_ = nullptr;
+  if (on_finished_) std::exchange(on_finished_, {})();
   if (session_) get_service().on_disconnected(*session_);
   dependencies_.workers.job_queue.submit(
-      [self, format_response = std::move(format_response)] { self->dependencies_.responder(format_response()); },
-      [] {});
+      [self, format_response = std::move(format_response)] { self->send_response(format_response()); }, [] {});
 }
 
 void HttpExchange::finish_with_error(const QueryError& error) {

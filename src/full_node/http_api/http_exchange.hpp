@@ -6,6 +6,8 @@
 
 namespace proofledger {
 
+inline constexpr const char* event_stream_type = "text/event-stream";
+
 /// What the requests of one kind share: threads for JSON, and a limit on the memory of unfinished requests.
 struct HttpWorkers {
   JobQueue& job_queue;
@@ -28,10 +30,12 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   HttpExchange(Dependencies dependencies, std::string quota_owner);
 
   /// Holds `size` bytes of the workers' quota until the exchange is destroyed. Returns false if they are not available.
-  bool reserve_memory(size_t size) { return reservation_.reserve(size); }
+  bool reserve_memory(size_t size) { return reservation_->reserve(size); }
 
   ClientService& get_service() const { return dependencies_.service; }
   const AccessGrant& get_grant() const { return *dependencies_.grant; }
+  const GrantPtr& get_grant_pointer() const { return dependencies_.grant; }
+  bool is_finished() const { return is_finished_; }
   TimePoint get_time() const { return dependencies_.scheduler.get_time(); }
   bool is_cancelled() const { return is_request_cancelled(dependencies_.responder); }
   size_t get_submit_capacity() const { return get_service().get_submit_capacity(session_.value()); }
@@ -67,7 +71,14 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   /// quota. If the request is cancelled meanwhile, it responds with that error.
   void send_query(Query query, std::function<void(const Answer&)> on_answer);
 
-  /// Closes the session, and responds with what `format_response` returns on a worker.
+  /// `on_cancelled` runs if the client closes the connection later, and `on_finished` in finish(), which drops both.
+  void set_end_handlers(Callback on_cancelled, Callback on_finished);
+  /// Sends the server-sent events that `format_part` returns on a worker, frees the memory of the session's responses,
+  /// and calls `on_sent` unless the exchange has finished. If `format_part` returns a problem, it finishes with that.
+  void send_events(std::function<HttpResponse()> format_part, Callback on_sent);
+
+  /// Closes the session, and responds with what `format_response` returns on a worker. After events, that must be a
+  /// problem, which is sent as the last event.
   void finish(std::function<HttpResponse()> format_response);
   void finish_with_error(const QueryError& error);
   void reject_request(const Error& error);
@@ -76,10 +87,20 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   /// Reserves memory for a response of the session. Returns false if it is not available.
   bool charge_response(size_t encoded_size);
   void finish_with_overflow();
+  /// Thread-safe. Ignores everything after the last part.
+  void send_response(HttpResponse response);
   void handle_answer(const QueryResponse& response);
 
   Dependencies dependencies_;
-  MemoryReservation reservation_;
+  const std::string quota_owner_;
+  std::optional<MemoryReservation> reservation_{std::in_place, dependencies_.workers.quota, quota_owner_};
+  Callback on_cancelled_;
+  Callback on_finished_;
+  Callback on_sent_;
+  /// Orders the responses of workers, and guards the next two.
+  std::mutex responder_mutex_;
+  bool has_sent_events_ = false;
+  bool has_responded_ = false;
   size_t response_memory_size_ = 0;
   std::optional<NodeId> session_;
   /// By request id.

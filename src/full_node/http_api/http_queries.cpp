@@ -4,14 +4,11 @@
 #include "api/bulk_lookup.hpp"
 #include "http_api/http_responses.hpp"
 #include "http_api/key_lookup.hpp"
+#include "http_api/outcome_pages.hpp"
 #include "sessions/responses.hpp"
 
 namespace proofledger {
 namespace {
-
-constexpr Duration stream_poll_interval = 20ms;
-/// At a quota of one query a second. The probes of a long poll take at most a quarter of any quota.
-constexpr Duration unit_quota_probe_interval = 4s;
 
 /// Passes the answer to `on_answer`, or responds with the query's error.
 template <typename Value, typename OnAnswer>
@@ -77,50 +74,6 @@ void respond_to_lookup(HttpExchange& exchange, const std::shared_ptr<KeyLookup>&
   });
 }
 
-/// What the cursors of a page are checked against and refer to. A worker may use it.
-struct CursorChain {
-  /// Call it after the page is read, so that it has every generation up to the page's end.
-  explicit CursorChain(const ClientService& service)
-      : header_store(service.get_header_store()),
-        generations(service.get_executor().get_finalized_registry().generations),
-        finalized_height(service.get_executor().get_finalized_height()),
-        has_state(service.get_executor().get_account_count() != 0) {}
-
-  /// Returns false if `generations` may lack one up to `height`, because the producer is replacing its state.
-  bool covers_height(Height height) const { return has_state && height <= finalized_height; }
-  CursorGeneration get_generation() const { return make_cursor_generation(generations); }
-
-  const HeaderStore& header_store;
-  std::vector<Generation> generations;
-  Height finalized_height;
-  bool has_state;
-};
-
-struct StreamPoll {
-  StreamCursor cursor;
-  /// False for a start that the client chose by its height, which depends on no earlier block.
-  bool is_resumed = false;
-  OutcomesQuery query;
-  TimePoint deadline;
-  /// The latest answer that has no entry and covers all final blocks.
-  std::optional<OutcomesAnswer> empty_page;
-};
-using StreamPollPtr = std::shared_ptr<StreamPoll>;
-
-void finish_with_page(HttpExchange& exchange, const StreamPollPtr& poll, const OutcomesAnswer& page) {
-  exchange.finish([chain = CursorChain(exchange.get_service()), cursor = poll->cursor, is_resumed = poll->is_resumed,
-                   page] {
-    if (!chain.covers_height(page.finalized_height)) return make_query_error_response(make_state_replaced_error());
-    const Height height = get_cursor_height(cursor.position);
-    const auto error =
-        is_resumed ? check_cursor(chain.header_store, chain.generations, cursor.origin, height, page.finalized_height)
-                   : std::nullopt;
-    if (error) return make_cursor_error_response(*error);
-    return make_outcomes_response(page, read_hash_prefixes(chain.header_store, cursor.position, page),
-                                  chain.get_generation());
-  });
-}
-
 /// A cursor that a restore has invalidated explains the answer's error, so it is checked first.
 HttpResponse format_statement(const CursorChain& chain, AccountId account_id,
                               const std::optional<StatementPageCursor>& cursor, const Answer& answer) {
@@ -141,45 +94,6 @@ HttpResponse format_statement(const CursorChain& chain, AccountId account_id,
   if (page.next_cursor)
     next_cursor = format_statement_cursor(chain.header_store, *page.next_cursor, chain.get_generation());
   return make_statement_response(account_id, page, next_cursor);
-}
-
-void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_probe);
-
-/// Queries again only once there is a new block.
-void wait_for_block(HttpExchange& exchange, const StreamPollPtr& poll) {
-  if (poll->empty_page && exchange.is_cancelled()) return finish_with_page(exchange, poll, *poll->empty_page);
-  if (exchange.get_service().get_heights().finalized_height >= poll->query.first_position.height ||
-      exchange.get_time() >= poll->deadline) {
-    return poll_stream(exchange, poll, /*is_probe=*/exchange.get_grant().queries_per_second.has_value());
-  }
-  exchange.schedule(stream_poll_interval, [&exchange, poll] { wait_for_block(exchange, poll); });
-}
-
-/// A probe asks only whether there is an entry, which costs one unit of the quota instead of those of a page.
-void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_probe) {
-  OutcomesQuery query = poll->query;
-  if (is_probe) {
-    query.entry_count_max = 1;
-    query.includes_receipts = false;
-  }
-  run_query<OutcomesAnswer>(exchange, query, [&exchange, poll, is_probe](const OutcomesAnswer& answer) {
-    if (!answer.entries.empty())
-      return is_probe ? poll_stream(exchange, poll, /*is_probe=*/false) : finish_with_page(exchange, poll, answer);
-    poll->query.first_position = answer.next_position;
-    const auto& last_height = poll->query.last_height;
-    if (last_height && answer.next_position.height > *last_height) return finish_with_page(exchange, poll, answer);
-    // One query reads a limited number of blocks, but an empty page tells the client that it has read all of them.
-    if (answer.next_position.height <= answer.finalized_height) return wait_for_block(exchange, poll);
-    if (exchange.get_time() >= poll->deadline) return finish_with_page(exchange, poll, answer);
-    const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second;
-    const bool is_first_empty_page = !std::exchange(poll->empty_page, answer);
-    if (!quota) return wait_for_block(exchange, poll);
-    if (is_first_empty_page) {
-      exchange.schedule(poll->deadline - exchange.get_time(),
-                        [&exchange, poll] { finish_with_page(exchange, poll, poll->empty_page.value()); });
-    }
-    exchange.schedule(unit_quota_probe_interval / *quota, [&exchange, poll] { wait_for_block(exchange, poll); });
-  });
 }
 
 }  // namespace
@@ -295,34 +209,6 @@ Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters
   exchange->send_query(query, [&exchange = *exchange, account_id = query.account_id, cursor](const Answer& answer) {
     exchange.finish(std::bind_front(format_statement, CursorChain(exchange.get_service()), account_id, cursor, answer));
   });
-  return {};
-}
-
-Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
-  const std::optional<StreamCursor> cursor = parameters.take_stream_cursor();
-  const std::optional<Height> first_height = parameters.take_number("from_height", 1);
-  if (cursor && first_height)
-    parameters.reject_value("from_height", std::to_string(*first_height), "no value together with cursor");
-  const StreamCursor start = cursor.value_or(StreamCursor{{.height = first_height.value_or(1)}});
-  const Height start_height = get_cursor_height(start.position);
-  const OutcomesQuery query{.first_position = start.position,
-                            .last_height = parameters.take_number("to_height", start_height),
-                            .account_id = parameters.take_account_id("account"),
-                            .entry_count_max = parameters.take_limit(),
-                            .includes_receipts = parameters.take_boolean("receipts"),
-                            .includes_currencies = true};
-  Duration timeout = parameters.take_timeout(0s);
-  PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  // A cursor that is certain to fail does not wait for an outcome first.
-  const CursorChain chain(exchange->get_service());
-  if (cursor && start_height > find_surviving_height(chain.generations, start.origin.generation).value_or(UINT64_MAX) &&
-      start.origin.hash_prefix.empty()) {
-    timeout = 0s;
-  }
-  poll_stream(
-      *exchange,
-      std::make_shared<StreamPoll>(StreamPoll{start, cursor.has_value(), query, exchange->get_time() + timeout}),
-      /*is_probe=*/exchange->get_grant().queries_per_second.has_value());
   return {};
 }
 

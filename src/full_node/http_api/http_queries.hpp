@@ -16,7 +16,6 @@ Status get_payment_statuses(const HttpExchangePtr& exchange, HttpParameters& par
 Status get_headers(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status report_conflict(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
-Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_block_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 
 }  // namespace proofledger

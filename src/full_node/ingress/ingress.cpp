@@ -5,6 +5,7 @@
 #include "admission/admission.hpp"
 #include "ingress/chain_activity.hpp"
 #include "ingress/request_gate.hpp"
+#include "queries/block_feed.hpp"
 #include "queries/query_server.hpp"
 
 namespace proofledger {
@@ -32,6 +33,7 @@ class ClientServiceImplementation final : public ClientService {
         gate_(dependencies.runtime.scheduler, sessions_),
         reader_(dependencies),
         index_writer_(dependencies, reader_.get_timestamps()),
+        feed_(dependencies, reader_.get_timestamps()),
         lookup_(dependencies, sessions_, reader_, index_writer_),
         delivery_(dependencies, sessions_, lookup_),
         admission_(dependencies, sessions_, delivery_),
@@ -61,9 +63,10 @@ class ClientServiceImplementation final : public ClientService {
   }
 
   NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) override {
-    return sessions_.open_local_session(std::move(grant), std::move(events));
+    return gate_.open_local_session(std::move(grant), std::move(events));
   }
 
+  OutcomeFeed& get_outcome_feed() override { return feed_; }
   const HeaderStore& get_header_store() const override { return reader_.get_stores().header_store; }
   const Hash& get_chain_id() const override { return chain_id_; }
   std::string get_pruned_hint() const override { return reader_.get_stores().header_store.get_pruned_hint(); }
@@ -111,9 +114,11 @@ class ClientServiceImplementation final : public ClientService {
   void on_rolled_back(Height height) override {
     lookup_.retain_pending_blocks(0, height);
     delivery_.handle_rollback();
+    feed_.handle_replaced_state();
   }
 
   void on_block_finalized(const CommittedBlockPtr& block) override {
+    feed_.add_final_block(block);
     index_writer_.add_block(block);
     lookup_.retain_pending_blocks(block->header.height + 1, height_max);
     const std::vector<SkippedSubmission> skipped = delivery_.handle_final_block(block);
@@ -138,6 +143,7 @@ class ClientServiceImplementation final : public ClientService {
     gate_.add_status(status);
     activity_.add_status(status);
     sessions_.add_status(status);
+    feed_.add_status(status);
     delivery_.add_status(status);
     admission_.add_status(status);
     queries_.add_status(status);
@@ -152,6 +158,7 @@ class ClientServiceImplementation final : public ClientService {
   RequestGate gate_;
   FinalBlockReader reader_;
   IndexWriter index_writer_;
+  BlockFeed feed_;
   ReceiptLookup lookup_;
   ReceiptDelivery delivery_;
   Admission admission_;

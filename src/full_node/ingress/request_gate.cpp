@@ -32,7 +32,15 @@ void RequestGate::open_remote_session(NodeId client) {
   sessions_.open_remote_session(client, {.grant = get_policy_().authenticate_anonymous_client()});
 }
 
+NodeId RequestGate::open_local_session(GrantPtr grant, LocalSessionEvents events) {
+  const bool is_current = get_policy_().is_current(*grant, scheduler_.get_wall_time_ms());
+  const NodeId client = sessions_.open_local_session(std::move(grant), std::move(events));
+  if (!is_current) sessions_.end_local_session(client);
+  return client;
+}
+
 void RequestGate::authenticate_session(NodeId client, std::string_view token) {
+  checked_revision_.reset();
   SessionIdentity& identity = sessions_.get_identity(client);
   if (std::exchange(identity.has_token, true)) {
     identity.grant = make_error("unauthenticated", "the client sent a second token, expected one for each link");
@@ -100,6 +108,8 @@ void RequestGate::add_status(NodeStatus& status) const {
 void RequestGate::end_invalid_sessions() {
   const AccessPolicy& policy = get_policy_();
   const uint64_t wall_time_ms = scheduler_.get_wall_time_ms();
+  const AccessPolicy::Revision revision = policy.get_revision(wall_time_ms);
+  if (std::exchange(checked_revision_, revision) == revision) return;
   // A link whose token was refused ends too: the client presents it again, and the registry may have it by then.
   sessions_.end_sessions_if([&](const SessionIdentity& identity) {
     return identity.has_token && (!identity.grant || !policy.is_current(**identity.grant, wall_time_ms));

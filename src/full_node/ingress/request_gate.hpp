@@ -17,6 +17,7 @@ class RequestGate {
   Result<GrantPtr> authenticate_http(const HttpRequest& request);
   /// Opens the session of a link, with the grant of an anonymous client if there is one.
   void open_remote_session(NodeId client);
+  NodeId open_local_session(GrantPtr grant, LocalSessionEvents events);
   /// After an invalid token, or a second one, the session's requests fail as unauthenticated.
   void authenticate_session(NodeId client, std::string_view token);
 
@@ -40,6 +41,8 @@ class RequestGate {
   Scheduler& scheduler_;
   ClientSessions& sessions_;
   AccessPolicySource get_policy_;
+  /// The revision that all sessions were valid under. Empty if one may have become invalid in another way.
+  std::optional<AccessPolicy::Revision> checked_revision_;
   /// Has only tokens that were issued with a quota.
   std::map<TokenId, TokenUsage> usage_by_token_;
 };

@@ -1,6 +1,7 @@
 #include "queries/history_queries.hpp"
 
 #include <ranges>
+#include <set>
 
 #include "history/last_chunks.hpp"
 #include "queries/lookup_job.hpp"
@@ -11,6 +12,8 @@ namespace {
 /// With the next limit, bounds the reads for one page.
 constexpr size_t page_chunk_count_max = 512;
 constexpr Height page_block_count_max = 4096;
+/// For more accounts, scanning the blocks replaces one search of the index for each.
+constexpr uint64_t searched_account_count_max = 256;
 constexpr size_t prefetch_chunk_count_min = 8;
 /// Membership changes are the only large operations.
 constexpr size_t page_change_size_max = size_t{1} << 20;
@@ -21,6 +24,8 @@ struct PageRange {
   Height last_height = 0;
   uint32_t entry_count_max = 0;
   std::shared_ptr<const LedgerTimes> times;
+  /// Selects the outcomes of a page that is not of one account. Null for all outcomes.
+  AccountRangesPtr accounts;
 
   ChunkLocation get_first_chunk() const { return {first.height, first.index / chunk_record_count}; }
   /// The first chunk may have only skipped entries, and the last one only shows where the next page begins.
@@ -65,13 +70,31 @@ std::optional<BalanceChange> find_change(AccountId account_id, const OutcomeReco
   return found;
 }
 
+/// Returns true if the outcome at `index` is on the statement of one of `accounts`.
+bool concerns_accounts(const HistoryReader& reader, const ChunkLocation& location, const OutcomeSource& block,
+                       uint32_t index, uint32_t end, std::span<const AccountRange> accounts) {
+  const OutcomeRecord& record = block.get_record(index);
+  // A failed outcome may name a cosigner that does not exist yet, and is then not on its statement.
+  const auto exists = [&](AccountId account_id) {
+    for (uint32_t later_index = index + 1; later_index < end && account_id != 0; ++later_index) {
+      if (block.get_record(later_index).opened_account == account_id) return false;
+    }
+    const auto chunks = reader.get_index().list_chunks({account_id, location, location.height}, 1);
+    return !chunks.empty() && chunks.front() == location;
+  };
+  bool is_found = false;
+  visit_statement_accounts(record, block.get_transaction(index), [&](AccountId account_id, BalanceChange) {
+    is_found = is_found || (contains_account(accounts, account_id) &&
+                            (record.outcome == Outcome::applied || account_id == record.sender || exists(account_id)));
+  });
+  return is_found;
+}
+
 /// Adds the chunk's selected entries, and sets next_position at the first one that does not fit.
 Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const PageRange& range,
                  std::optional<AccountId> account_id, Page& page) {
   const auto block = reader.load_chunk(location);
   PROOFLEDGER_RETURN_IF_ERROR(block);
-  std::optional<TimeRange> time_range = range.times->get_time_range((*block)->get_header());
-  if (time_range->earliest_ms == time_range->latest_ms) time_range.reset();
   uint32_t begin = location.chunk_index * chunk_record_count;
   const uint32_t end = std::min(begin + chunk_record_count, (*block)->get_header().outcome_count);
   // An outcome before the account's opening may name it as a cosigner. The opened_account 0 means none.
@@ -83,7 +106,8 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
     const OutcomeRecord& record = (*block)->get_record(index);
     const Transaction& transaction = (*block)->get_transaction(index);
     const auto change = account_id ? find_change(*account_id, record, transaction) : BalanceChange{0};
-    if (!change) continue;
+    if (!change || (range.accounts && !concerns_accounts(reader, location, **block, index, end, *range.accounts)))
+      continue;
     if (position < range.first) {
       page.skipped_change += *change;
     } else if (page.is_full(range)) {
@@ -92,8 +116,7 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
       if (is_governance_change(transaction.operation) || get_weight(transaction.operation) > 1) {
         page.large_transaction_size += encode(transaction).size();
       }
-      page.entries.push_back({.entry = {position, range.times->get_time_ms((*block)->get_header()), record,
-                                        transaction.operation, time_range, transaction.format, transaction.payment},
+      page.entries.push_back({.entry = make_outcome_entry((*block)->get_header(), *range.times, **block, index),
                               .change = static_cast<int64_t>(*change)});
     }
   }
@@ -112,10 +135,26 @@ void prefetch_chunks(HistoryReader& reader, std::span<const ChunkLocation> chunk
   }
 }
 
-Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, AccountId account_id) {
+/// Returns the first chunks of the page that have outcomes of `accounts`.
+std::vector<ChunkLocation> list_page_chunks(const HistoryReader& reader, const PageRange& range,
+                                            std::span<const AccountRange> accounts) {
+  std::set<ChunkLocation> chunks;
+  for (const auto& [first, last] : accounts) {
+    for (uint64_t account_id = first; account_id <= last; ++account_id) {
+      const auto found = reader.get_index().list_chunks(
+          {static_cast<AccountId>(account_id), range.get_first_chunk(), range.last_height},
+          range.get_chunk_count_max());
+      chunks.insert(found.begin(), found.end());
+    }
+  }
+  return {chunks.begin(), chunks.end()};
+}
+
+/// Without `account_id`, it reads the outcomes of `range.accounts`.
+Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, std::optional<AccountId> account_id) {
   const size_t count_max = range.get_chunk_count_max();
-  const auto chunks =
-      reader.get_index().list_chunks({account_id, range.get_first_chunk(), range.last_height}, count_max);
+  const auto chunks = list_page_chunks(
+      reader, range, account_id ? std::vector{AccountRange{*account_id, *account_id}} : *range.accounts);
   Page page;
   for (size_t index = 0; index < chunks.size() && !page.next_position; ++index) {
     if (index + 1 == count_max) {
@@ -309,8 +348,17 @@ Status add_receipts(HistoryReader& reader, OutcomesAnswer& answer) {
 
 }  // namespace
 
+OutcomeEntry make_outcome_entry(const BlockHeader& header, const LedgerTimes& times, const OutcomeSource& block,
+                                uint32_t index) {
+  std::optional<TimeRange> time_range = times.get_time_range(header);
+  if (time_range->earliest_ms == time_range->latest_ms) time_range.reset();
+  const Transaction& transaction = block.get_transaction(index);
+  return {{header.height, index}, times.get_time_ms(header), block.get_record(index), transaction.operation, time_range,
+          transaction.format,     transaction.payment};
+}
+
 Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& time_source, const OutcomesQuery& query,
-                                     Height finalized_height) {
+                                     const AccountRangesPtr& granted_accounts, Height finalized_height) {
   PROOFLEDGER_RETURN_IF_ERROR(check_page_request(query.first_position, query.entry_count_max));
   const uint32_t entry_count_max = query.includes_receipts ? lookup_key_count_max : page_entry_count_max;
   PageRange range{query.first_position, query.last_height.value_or(finalized_height),
@@ -320,8 +368,10 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
   const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads());
   PROOFLEDGER_RETURN_IF_ERROR(times);
   range.times = *times;
-  auto page =
-      query.account_id ? read_account_page(reader, range, *query.account_id) : read_unfiltered_page(reader, range);
+  range.accounts = granted_accounts;
+  const bool uses_index =
+      query.account_id || (granted_accounts && count_accounts(*granted_accounts) <= searched_account_count_max);
+  auto page = uses_index ? read_account_page(reader, range, query.account_id) : read_unfiltered_page(reader, range);
   PROOFLEDGER_RETURN_IF_ERROR(page);
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(range.first.height, range.last_height));
 

@@ -3,6 +3,7 @@
 // Answers the queries of api/history_messages.hpp, on a reader thread. Besides the errors of HistoryReader, they fail
 // with "invalid_query" and "not_found".
 
+#include "access/grant.hpp"
 #include "api/history_messages.hpp"
 #include "history/history_reader.hpp"
 #include "history/timestamp_index.hpp"
@@ -16,8 +17,12 @@ struct TimeSource {
   std::optional<TimeRange> clocks;
 };
 
+OutcomeEntry make_outcome_entry(const BlockHeader& header, const LedgerTimes& times, const OutcomeSource& block,
+                                uint32_t index);
+
+/// `granted_accounts` is null unless it selects the outcomes.
 Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& time_source, const OutcomesQuery& query,
-                                     Height finalized_height);
+                                     const AccountRangesPtr& granted_accounts, Height finalized_height);
 
 /// `account` is the state at `finalized_height`. Earlier balances are derived from it, so the statement needs neither
 /// the genesis nor any block before its range.

@@ -300,6 +300,20 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
             });
 }
 
+void QueryServer::start_outcomes(const Ticket& ticket, const OutcomesQuery& query) {
+  AccountRangesPtr granted_accounts;
+  if (query.selects_granted_accounts && !query.account_id) {
+    const Result<GrantPtr>& grant = sessions_.get_identity(ticket.client).grant;
+    if (!grant) return finish_query(ticket, QueryError{grant.error().code, grant.error().message});
+    if (!(*grant)->can_read_all()) granted_accounts = {*grant, &(*grant)->accounts};
+  }
+  read_page(ticket, query.includes_currencies,
+            [time_source = get_time_source(), query, granted_accounts,
+             height = dependencies_.host.get_executor().get_finalized_height()](HistoryReader& history) {
+              return read_outcomes(history, time_source, query, granted_accounts, height);
+            });
+}
+
 void QueryServer::prefetch_and_start_query(NodeId client, const ConfirmedQuery& request) {
   if (are_pages_cached(request.query)) return start_metered_query(client, request);
   prefetch_pages(request.query, [this, client, request] { start_metered_query(client, request); });
@@ -339,11 +353,7 @@ void QueryServer::start_query(NodeId client, const ConfirmedQuery& request) {
   } else if (const auto* statement = std::get_if<StatementQuery>(&request.query)) {
     start_statement(ticket, *statement);
   } else if (const auto* outcomes = std::get_if<OutcomesQuery>(&request.query)) {
-    read_page(ticket, outcomes->includes_currencies,
-              [time_source = get_time_source(), query = *outcomes,
-               height = dependencies_.host.get_executor().get_finalized_height()](HistoryReader& history) {
-                return read_outcomes(history, time_source, query, height);
-              });
+    start_outcomes(ticket, *outcomes);
   } else if (const auto* headers = std::get_if<HeadersQuery>(&request.query)) {
     finish_query(ticket, [this, height = headers->first_height](HistoryReader&) { return read_headers(height); });
   } else if (const auto* range = std::get_if<HeaderRangeQuery>(&request.query)) {

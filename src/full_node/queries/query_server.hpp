@@ -55,6 +55,7 @@ class QueryServer {
   void look_up_keys(const Ticket& ticket, const BulkLookupQuery& query);
   void look_up_payments(const Ticket& ticket, const PaymentsQuery& query);
   void start_statement(const Ticket& ticket, const StatementQuery& query);
+  void start_outcomes(const Ticket& ticket, const OutcomesQuery& query);
   TimeSource get_time_source() const;
   /// Runs `read`, which takes a HistoryReader and returns a Result, once the index has the blocks finalized so far.
   template <typename Read>

@@ -11,6 +11,7 @@
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
 #include "sessions/local_session_events.hpp"
+#include "sessions/outcome_feed.hpp"
 #include "sessions/settings.hpp"
 #include "storage/header_store.hpp"
 
@@ -109,6 +110,7 @@ class ClientService : public TransportHandler {
   virtual NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) = 0;
   /// Returns the answer to a StatusQuery.
   virtual StatusAnswer get_heights() const = 0;
+  virtual OutcomeFeed& get_outcome_feed() = 0;
   virtual const Executor& get_executor() const = 0;
   virtual const HeaderStore& get_header_store() const = 0;
   virtual const Hash& get_chain_id() const = 0;

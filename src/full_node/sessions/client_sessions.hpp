@@ -27,6 +27,7 @@ class ClientSessions {
   void open_remote_session(NodeId client, SessionIdentity identity);
   NodeId open_local_session(GrantPtr grant, LocalSessionEvents events);
   void close_session(NodeId client);
+  void end_local_session(NodeId client);
   /// Disconnects the remote sessions that match. The local ones become unauthenticated, and receive nothing more.
   void end_sessions_if(const std::function<bool(const SessionIdentity&)>& is_invalid);
 
@@ -66,7 +67,6 @@ class ClientSessions {
 
   void flush_refusals(NodeId client);
   void deliver_locally(NodeId client, const Bytes& message);
-  void end_local_session(NodeId client);
   void schedule_backlog_retry(NodeId client);
   void send_backlog(NodeId client);
   void disconnect_client(NodeId client);

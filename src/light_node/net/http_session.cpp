@@ -27,9 +27,9 @@ constexpr Duration disconnection_check_interval = 250ms;
 /// `framing` is a header line or empty.
 std::string format_head(const HttpResponse& response, bool is_keep_alive, std::string_view framing) {
   namespace http = boost::beast::http;
-  std::string head = fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nX-Content-Type-Options: nosniff\r\n",
-                                 response.status, std::string_view(obsolete_reason(http::int_to_status(response.status))),
-                                 response.content_type);
+  std::string head =
+      fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nX-Content-Type-Options: nosniff\r\n", response.status,
+                  std::string_view(obsolete_reason(http::int_to_status(response.status))), response.content_type);
   if (!response.headers.contains("Cache-Control")) head += "Cache-Control: no-store\r\n";
   for (const auto& [name, value] : response.headers) head.append(name).append(": ").append(value).append("\r\n");
   return head.append(is_keep_alive ? "" : "Connection: close\r\n").append(framing).append("\r\n");
@@ -159,7 +159,7 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
     if (phase_ == Phase::reading) {
       if (auto problem = parse_request()) abort_request(std::move(*problem));
     }
-    has_input_ended_ && phase_ <= Phase::reading ? close() : wait_for_input();
+    has_input_ended_&& phase_ <= Phase::reading ? close() : wait_for_input();
   }
 
   std::optional<HttpResponse> parse_request() {
@@ -258,18 +258,17 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
       session.is_authenticated_ = admission.is_authenticated;
     };
     auto on_admission = is_authenticated_ ? nullptr : bind_to_request<Admission>(handle_admission);
-    dispatch_request(std::move(*request),
-                     [&context = context_, id = id_, respond = HttpResponder(std::move(responder)),
-                      on_admission = std::move(on_admission)](const HttpRequest& received) {
-                       if (on_admission) {
-                         const Admission admission = admit_request(context, id, received);
-                         on_admission(admission);
-                         if (admission.exceeds_limit) return;
-                       }
-                       if (context.handler(received, respond)) return;
-                       const auto message = fmt::format("there is no endpoint {} {}", received.method, received.path);
-                       respond(make_problem_response(404, {"path_unknown", message}, false));
-                     });
+    dispatch_request(std::move(*request), [&context = context_, id = id_, respond = HttpResponder(std::move(responder)),
+                                           on_admission = std::move(on_admission)](const HttpRequest& received) {
+      if (on_admission) {
+        const Admission admission = admit_request(context, id, received);
+        on_admission(admission);
+        if (admission.exceeds_limit) return;
+      }
+      if (context.handler(received, respond)) return;
+      const auto message = fmt::format("there is no endpoint {} {}", received.method, received.path);
+      respond(make_problem_response(404, {"path_unknown", message}, false));
+    });
   }
 
   void cancel_request() {

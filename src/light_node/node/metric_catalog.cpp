@@ -134,6 +134,7 @@ const std::vector<CatalogEntry> catalog{
     {"proven_transfers_total", "Transactions proven"},
     {"merged_children_total", "Proofs merged into others"},
     {"token_registry_outdated", "1 while the changed token registry cannot be loaded"},
+    {"ingress_outcome_watchers", "Subscriptions and long polls that await outcomes"},
     {"ingress_sessions", "Open client sessions"},
     {"ingress_subscriptions", "Submissions that await a receipt"},
     {"ingress_submitted_total", "Transactions received from clients"},

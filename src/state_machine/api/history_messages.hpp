@@ -60,8 +60,10 @@ struct OutcomesQuery {
   /// The only way to a receipt for a token that covers the recipient and not the sender.
   bool includes_receipts = false;
   bool includes_currencies = false;
+  /// Without `account_id`, selects the outcomes on the statements of all accounts that the client's token covers.
+  bool selects_granted_accounts = false;
 
-  /// The two flags are bits 0 and 1 of one byte.
+  /// The three flags are bits 0 to 2 of one byte.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
 };

@@ -8,15 +8,17 @@ namespace {
 
 constexpr uint8_t currencies_marker = 254;
 
-void write_flags(Writer& writer, bool first, bool second) {
-  writer.write(static_cast<uint8_t>((first ? 1 : 0) | (second ? 2 : 0)));
+/// The first flag is bit 0.
+void write_flags(Writer& writer, std::initializer_list<bool> flags) {
+  unsigned bits = 0;
+  for (unsigned index = 0; const bool flag : flags) bits |= (flag ? 1U : 0U) << index++;
+  writer.write(static_cast<uint8_t>(bits));
 }
 
-void read_flags(Reader& reader, bool& first, bool& second) {
-  const auto flags = reader.read<uint8_t>();
-  if (flags > 3) reader.fail("the flags of a query exceed 3");
-  first = (flags & 1) != 0;
-  second = (flags & 2) != 0;
+void read_flags(Reader& reader, std::initializer_list<bool*> flags) {
+  unsigned bits = reader.read<uint8_t>();
+  for (bool* flag : flags) *flag = (std::exchange(bits, bits >> 1U) & 1U) != 0;
+  if (bits != 0) reader.fail("a query has an unknown flag");
 }
 
 }  // namespace
@@ -76,7 +78,7 @@ void OutcomesQuery::encode_to(Writer& writer) const {
   writer.write(last_height);
   writer.write(account_id);
   writer.write(entry_count_max);
-  write_flags(writer, includes_receipts, includes_currencies);
+  write_flags(writer, {includes_receipts, includes_currencies, selects_granted_accounts});
 }
 
 void OutcomesQuery::decode_from(Reader& reader) {
@@ -84,7 +86,7 @@ void OutcomesQuery::decode_from(Reader& reader) {
   reader.read(last_height);
   reader.read(account_id);
   reader.read(entry_count_max);
-  read_flags(reader, includes_receipts, includes_currencies);
+  read_flags(reader, {&includes_receipts, &includes_currencies, &selects_granted_accounts});
 }
 
 void StatementQuery::encode_to(Writer& writer) const {
@@ -93,7 +95,7 @@ void StatementQuery::encode_to(Writer& writer) const {
   writer.write(to);
   writer.write(cursor);
   writer.write(entry_count_max);
-  write_flags(writer, is_descending, includes_currencies);
+  write_flags(writer, {is_descending, includes_currencies});
 }
 
 void StatementQuery::decode_from(Reader& reader) {
@@ -102,7 +104,7 @@ void StatementQuery::decode_from(Reader& reader) {
   reader.read(to);
   reader.read(cursor);
   reader.read(entry_count_max);
-  read_flags(reader, is_descending, includes_currencies);
+  read_flags(reader, {&is_descending, &includes_currencies});
 }
 
 }  // namespace proofledger

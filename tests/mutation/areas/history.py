@@ -3,7 +3,7 @@ from definitions import Mutation, Test, disable_condition, make_scenario
 MUTATIONS = [
     Mutation("block-fsync", "src/full_node/history/block_segment.cpp", "block_log_.sync();", "",
              [make_scenario("LoadTest.SingleTransferGetsReceipt")]),
-    disable_condition("missing-cosigner", "src/full_node/history/block_summary.cpp", "account_id >= account_count",
+    disable_condition("missing-cosigner", "src/full_node/history/block_summary.hpp", "account_id >= account_count",
                       [Test("ingress_tests", "HistoryQueryTest.CosignersThatExistSeeTheFailureOfAnotherCosigner")]),
     Mutation("index-gap-intact-range", "src/full_node/history/block_summary.cpp", "block.height - 1});",
              "block.height});", [Test("history_tests", "OutcomeIndexGapTest.FindsEachSkippedRange")]),
