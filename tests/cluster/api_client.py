@@ -36,8 +36,21 @@ def validate_request(operation, parameters, body):
         validate_value(body, operation["requestBody"]["content"]["application/json"]["schema"])
 
 
+def read_event(response):
+    """Returns the fields of the next server-sent event, or none at the end of the stream."""
+    event = {}
+    while line := response.readline().decode().removesuffix("\n"):
+        name, _, value = line.partition(": ")
+        event[name] = value
+    if "data" in event:
+        schema_name = {"outcomes": "OutcomePage", "problem": "Problem"}[event["event"]]
+        validate_value(json.loads(event["data"]), DESCRIPTION["components"]["schemas"][schema_name])
+    return event
+
+
 def call_operation(url, name, body=None, is_valid=True, headers=None, **parameters):
-    """Returns the status code and the body. Without `is_valid`, the request is expected to violate the description."""
+    """Returns the status code and the body, or a stream's first data. Without `is_valid`, the request is expected to
+    violate the description."""
     method, path, operation = OPERATIONS[name]
     try:
         validate_request(operation, parameters, body)
@@ -53,7 +66,8 @@ def call_operation(url, name, body=None, is_valid=True, headers=None, **paramete
         connection.request(method, path.format(**parameters) + (query and "?" + query),
                            None if body is None else json.dumps(body), headers or {})
         response = connection.getresponse()
-        text = response.read().decode()
+        is_stream = response.getheader("Content-Type") == "text/event-stream"
+        text = read_event(response)["data"] if is_stream else response.read().decode()
     finally:
         connection.close()
 

@@ -258,7 +258,8 @@ class HttpApiTest(ClusterTestCase):
                 "getTransactionStatuses": {"body": {"transactions": []}},
                 "getTransaction": {"sender": 20, "nonce": "0"}, "getAccount": {"id": 1}, "getStatement": {"id": 1},
                 "getOutcomes": {}, "getBlockOutcomes": {"height": 1}, "getPayment": {"account": 1, "key": "a"},
-                "getPaymentStatuses": {"body": {"payments": [{"account_id": 1, "key": "a"}]}}}
+                "getPaymentStatuses": {"body": {"payments": [{"account_id": 1, "key": "a"}]}},
+                "subscribeToOutcomes": {}}
 
     def check_bad_requests(self):
         for name, request in self.list_valid_requests().items():
@@ -272,6 +273,8 @@ class HttpApiTest(ClusterTestCase):
         self.call("getStatement", expected_status=404, id=1, to_height=10**9)
         self.assertFalse(self.call("getStatement", id=50, to_time="2999-01-01")["closed"])
         self.call("getAccount", expected_status=404, id=4000)
+        self.call("subscribeToOutcomes", expected_status=404, cursor=f"{10**9}-0-{'0' * 16}")
+        self.assertTrue(json.loads(self.call("subscribeToOutcomes", from_height=1, receipts=True))["outcomes"])
         self.assertEqual(self.call("getRegistry")["proof"]["registry"]["currencies"][0]["code"], "USD")
         self.call("getRegistry", expected_status=431, headers={"Padding": "x" * 9000})
         self.call("getBlockOutcomes", expected_status=404, height=10**9)

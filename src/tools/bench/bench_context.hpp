@@ -3,7 +3,7 @@
 #include <atomic>
 #include <chrono>
 
-#include "bench/http_submitter.hpp"
+#include "bench/connection_load.hpp"
 #include "bench/run_recorder.hpp"
 #include "bench/traffic_generator.hpp"
 #include "client/client.hpp"
@@ -27,6 +27,8 @@ struct BenchContext {
   std::function<void(const BenchProgress&)> on_progress;
   /// If it has URLs, a generated load is submitted to these producers as HTTP batches.
   HttpTargets http_targets;
+  /// If set, it submits a generated load instead.
+  std::shared_ptr<ConnectionLoad> connections;
 
   Client& get_first_client() const { return *clients.front(); }
 };

@@ -22,10 +22,7 @@ std::optional<SubmissionResult> read_row(const boost::json::object& row, const S
       .tag = submission.tag, .status = SubmissionStatus::rejected, .transaction = submission.transaction};
   if (!row.contains("proof_index")) {
     if (row.at("status") != "refused") return std::nullopt;
-    for (size_t index = 0; index <= static_cast<size_t>(get_last_enumerator(RefusalReason{})); ++index) {
-      const auto reason = static_cast<RefusalReason>(index);
-      if (row.at("code") == get_refusal_name(reason)) result.refusal = reason;
-    }
+    result.refusal = find_refusal_reason(row.at("code").as_string());
     if (result.refusal && requires_account_change(*result.refusal)) return result;
     return row.at("resubmit").as_bool() ? std::nullopt : std::optional(result);
   }
@@ -49,6 +46,14 @@ Status probe_producer(const std::string& url, const HttpCredentials& credentials
 }
 
 }  // namespace
+
+std::optional<RefusalReason> find_refusal_reason(std::string_view code) {
+  for (size_t index = 0; index <= static_cast<size_t>(get_last_enumerator(RefusalReason{})); ++index) {
+    const auto reason = static_cast<RefusalReason>(index);
+    if (code == get_refusal_name(reason)) return reason;
+  }
+  return std::nullopt;
+}
 
 Status remove_unusable_targets(HttpTargets& targets) {
   Status status;

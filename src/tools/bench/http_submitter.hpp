@@ -17,6 +17,8 @@ struct HttpTargets {
   HttpCredentials credentials;
 };
 
+std::optional<RefusalReason> find_refusal_reason(std::string_view code);
+
 /// Removes the producers that do not answer an authenticated request. Fails with the last one's error if none remains.
 Status remove_unusable_targets(HttpTargets& targets);
 

@@ -58,7 +58,7 @@ class LoadRun {
         pipeline_(pipeline),
         signer_(std::move(signer)) {
     state_->clock = clock;
-    if (!context.http_targets.urls.empty())
+    if (!context.http_targets.urls.empty() && !context.connections)
       http_.emplace(context.get_first_client().get_chain(), context.http_targets, on_results_);
   }
 
@@ -142,8 +142,8 @@ class LoadRun {
   }
 
   bool submit_batch(size_t client_index, std::span<const Submission> batch) {
-    if (!http_) return context_.clients[client_index]->submit(batch, on_results_).has_value();
-    http_->submit(batch);
+    if (!http_ && !context_.connections) return context_.clients[client_index]->submit(batch, on_results_).has_value();
+    http_ ? http_->submit(batch) : context_.connections->submit(batch, on_results_);
     return true;
   }
 

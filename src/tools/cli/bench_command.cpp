@@ -42,6 +42,8 @@ struct BenchOptions {
   Surge surge;
   uint32_t exchange_interval = 0;
   std::string protocol = "binary";
+  ConnectionLoadOptions connections;
+  std::vector<std::string> http_nodes;
   std::string key_form = "none";
   std::optional<uint64_t> start_time_ms;
   std::optional<uint32_t> failure_domain;
@@ -82,7 +84,7 @@ Result<CommandOutput> complete_report(BenchReport report, boost::json::object pa
   return publish_report(report, parameters, options.report_file);
 }
 
-Result<CommandOutput> run_generated_load(const BenchOptions& options, const BenchContext& context) {
+Result<CommandOutput> run_generated_load(const BenchOptions& options, BenchContext context) {
   // 53 bits, so that every JSON parser reads the reported seed exactly.
   LoadOptions load{.rate = options.rate,
                    .second_count = options.second_count,
@@ -96,27 +98,39 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, const Benc
   if (options.start_time_ms) load.start_time.emplace(std::chrono::milliseconds(*options.start_time_ms));
   std::cerr << fmt::format("sending {} transfers/s for {} s among {} wallets, seed {}, shard {}/{}\n", load.rate,
                            load.second_count, context.wallet_count, load.seed, load.shard.index, load.shard.count);
+  if (options.connections.connection_count > 0) {
+    auto connections = ConnectionLoad::open(context.get_first_client().get_chain(), context.http_targets,
+                                            options.connections, context.wallet_count, load.seed);
+    PROOFLEDGER_RETURN_IF_ERROR(connections);
+    context.connections = std::move(*connections);
+  }
   auto report = run_load(context, load);
   PROOFLEDGER_RETURN_IF_ERROR(report);
-  return complete_report(std::move(*report),
-                         {{"seed", load.seed},
-                          {"rate", load.rate},
-                          {"protocol", options.protocol},
-                          {"seconds", load.second_count},
-                          {"traffic",
-                           {{"nonce_window", load.nonce_window_size},
-                            {"idempotency_keys", options.key_form},
-                            {"burst_ms", load.burst_interval_ms},
-                            {"exchange_every", load.exchange_interval},
-                            {"surge_rate", load.surge.rate},
-                            {"surge_start", load.surge.start_second},
-                            {"surge_transfers", load.count_surge_transfers()},
-                            {"bulk", load.surge.is_bulk}}},
-                          {"wallet_count", context.wallet_count},
-                          {"start_at_ms", options.start_time_ms ? boost::json::value(*options.start_time_ms) : nullptr},
-                          {"shard_index", load.shard.index},
-                          {"shard_count", load.shard.count}},
-                         options, context);
+  auto output =
+      complete_report(std::move(*report),
+                      {{"seed", load.seed},
+                       {"rate", load.rate},
+                       {"protocol", options.protocol},
+                       {"seconds", load.second_count},
+                       {"traffic",
+                        {{"nonce_window", load.nonce_window_size},
+                         {"idempotency_keys", options.key_form},
+                         {"burst_ms", load.burst_interval_ms},
+                         {"exchange_every", load.exchange_interval},
+                         {"surge_rate", load.surge.rate},
+                         {"surge_start", load.surge.start_second},
+                         {"surge_transfers", load.count_surge_transfers()},
+                         {"bulk", load.surge.is_bulk}}},
+                       {"wallet_count", context.wallet_count},
+                       {"start_at_ms", options.start_time_ms ? boost::json::value(*options.start_time_ms) : nullptr},
+                       {"shard_index", load.shard.index},
+                       {"shard_count", load.shard.count}},
+                      options, context);
+  if (output && context.connections) {
+    output->is_success &= context.connections->wait_for_completion(context.stall_timeout);
+    output->json["connections"] = context.connections->format_report();
+  }
+  return output;
 }
 
 Result<CommandOutput> run_trace(const BenchOptions& options, const BenchContext& context) {
@@ -197,7 +211,10 @@ Result<HttpCredentials> load_http_credentials(const ConnectionOptions& connectio
 
 /// Returns no URLs for the binary protocol.
 Result<HttpTargets> find_http_targets(const BenchOptions& options) {
-  if (options.protocol != "http") return HttpTargets{};
+  if (options.protocol != "http") {
+    if (options.connections.connection_count == 0 && options.http_nodes.empty()) return HttpTargets{};
+    return make_error(usage_error_code, "--connections and --http-nodes need --protocol http");
+  }
   if (options.connection.cluster_directory.empty())
     return make_error(usage_error_code, "--protocol http needs --cluster");
   const auto cluster = load_cluster(options.connection.cluster_directory);
@@ -206,10 +223,17 @@ Result<HttpTargets> find_http_targets(const BenchOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(credentials);
   HttpTargets targets{.credentials = *credentials};
   for (const NodePlan& node : cluster->nodes) {
-    if (node.id.role != NodeRole::producer || !cluster->is_http_reachable(node.host)) continue;
+    const bool is_selected = options.http_nodes.empty()
+                                 ? node.id.role == NodeRole::producer
+                                 : std::ranges::count(options.http_nodes, format_node_id(node.id)) > 0;
+    if (!is_selected || !cluster->is_http_reachable(node.host)) continue;
     if (options.failure_domain && node.failure_domain != *options.failure_domain) continue;
     targets.urls.push_back(node.get_url());
     if (credentials->https_context) targets.urls.back().replace(0, std::string_view("http").size(), "https");
+  }
+  if (targets.urls.size() < options.http_nodes.size()) {
+    return make_error(usage_error_code, "--http-nodes has {} names, but only {} are reachable nodes of the cluster",
+                      options.http_nodes.size(), targets.urls.size());
   }
   if (targets.urls.empty()) {
     return make_error(usage_error_code, "--protocol http needs a producer on this host, or on a host with public_http");
@@ -281,6 +305,24 @@ void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* rat
       ->needs(seed, start_time);
 }
 
+void add_http_options(CLI::App& command, BenchOptions& options) {
+  command
+      .add_option("--http-nodes", options.http_nodes,
+                  "Comma-separated nodes for --protocol http (default: all producers)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("NAMES");
+  CLI::Option* connections =
+      add_integer_option(command, "--connections", options.connections.connection_count, 1, 1'000'000,
+                         "With --protocol http, send one transfer for each request over this many connections");
+  add_integer_option(command, "--subscriptions", options.connections.subscription_count, 0, 1'000'000,
+                     "Subscribe to the outcomes of this many recipients, each on another connection")
+      ->needs(connections);
+  add_integer_option(command, "--reconnect-at", options.connections.reconnect_second, 0, 86400,
+                     "Second in which all connections close and open again")
+      ->needs(connections);
+}
+
 void add_traffic_options(CLI::App& command, BenchOptions& options, CLI::Option* rate) {
   command
       .add_option("--idempotency-keys", options.key_form,
@@ -324,6 +366,7 @@ void add_bench_command(CommandLine& command_line) {
   add_wallet_seed_option(command, options->connection);
   CLI::Option* rate = add_integer_option(command, "--rate", options->rate, 1, 5'000'000, "Transfers per second");
   add_load_options(command, *options, rate);
+  add_http_options(command, *options);
   add_traffic_options(command, *options, rate);
   CLI::Option* trace =
       command.add_option("--trace", options->trace_file, "Trace to replay")->type_name("CSV")->excludes(rate);
