@@ -301,6 +301,16 @@ TEST(HttpConnectionTableTest, EvictsOnlyIdleConnections) {
   EXPECT_FALSE(table.try_mark_busy(3));
 }
 
+TEST(HttpConnectionTableTest, WaveOfHandshakesRefusesItsNewestButNotAnotherSource) {
+  HttpConnectionTable table(8);
+  std::vector<ConnectionId> evicted_ids;
+  for (ConnectionId id = 0; id < 11; ++id) {
+    table.add_connection(id, id < 10 ? "wave" : "other", [&, id] { evicted_ids.push_back(id); });
+    table.mark_in_handshake(id);
+  }
+  EXPECT_THAT(evicted_ids, testing::ElementsAre(8, 9, 0));
+}
+
 TEST_F(HttpTest, SendsPartsAsChunksAndKeepsTheConnection) {
   ASSERT_TRUE(start_server());
   const auto socket = LoopbackSocket::connect_to(port);

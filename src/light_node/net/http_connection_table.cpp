@@ -7,6 +7,7 @@ namespace {
 
 /// With a smaller reserve, unauthenticated connections can also take unused capacity, up to this number.
 constexpr size_t borrowed_count_max = 1024;
+constexpr std::chrono::seconds handshake_protection_time{10};
 
 }  // namespace
 
@@ -19,7 +20,13 @@ void HttpConnectionTable::add_connection(ConnectionId id, const std::string& sou
   unauthenticated_.idle_connections.insert_connection(id, source);
   const size_t unused_count = std::min(count_max_ - authenticated_.connection_count, borrowed_count_max);
   if (++unauthenticated_.connection_count <= std::max(reserved_count_, unused_count)) return;
-  extract_connection(unauthenticated_.idle_connections.get_first_connection())();
+  // If each new connection of a wave evicted the oldest, none might finish its handshake.
+  const EvictionOrder& idle = unauthenticated_.idle_connections;
+  const auto& handshake_time = connections_.at(idle.get_first_connection()).handshake_time;
+  const bool is_protected = handshake_time &&
+                            std::chrono::steady_clock::now() < *handshake_time + handshake_protection_time &&
+                            idle.get_largest_source_size() < 2 * idle.count_connections(source) + 1;
+  extract_connection(is_protected ? id : idle.get_first_connection())();
 }
 
 bool HttpConnectionTable::try_authenticate(ConnectionId id) {
@@ -45,8 +52,17 @@ bool HttpConnectionTable::try_authenticate(ConnectionId id) {
 bool HttpConnectionTable::try_mark_busy(ConnectionId id) {
   const std::scoped_lock lock(mutex_);
   const auto entry = connections_.find(id);
-  if (entry != connections_.end()) entry->second.pool->idle_connections.extract_connection(id);
-  return entry != connections_.end();
+  if (entry == connections_.end()) return false;
+  entry->second.pool->idle_connections.extract_connection(id);
+  entry->second.handshake_time.reset();
+  return true;
+}
+
+void HttpConnectionTable::mark_in_handshake(ConnectionId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = connections_.find(id);
+  if (entry != connections_.end() && !entry->second.handshake_time)
+    entry->second.handshake_time = std::chrono::steady_clock::now();
 }
 
 void HttpConnectionTable::mark_idle(ConnectionId id) {

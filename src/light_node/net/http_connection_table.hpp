@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <mutex>
 
 #include "net/connection_quota.hpp"
@@ -13,7 +14,8 @@ class HttpConnectionTable {
  public:
   explicit HttpConnectionTable(size_t count_max);
 
-  /// Adds an idle, unauthenticated connection, and evicts one such if they exceed their limit. That can be the new one.
+  /// Adds an idle, unauthenticated connection, and evicts one such if they exceed their limit. That is the new one if
+  /// all others are busy, or if it would undo the recent handshake of a source that has at most twice as many.
   /// `on_evicted` runs on any thread, and must not call the table.
   void add_connection(ConnectionId id, const std::string& source, Callback on_evicted);
   /// Returns false if the authenticated connections are at their limit, unless another source has at least two more
@@ -23,6 +25,7 @@ class HttpConnectionTable {
   bool try_mark_busy(ConnectionId id);
   /// These ignore a connection that has been evicted.
   void mark_idle(ConnectionId id);
+  void mark_in_handshake(ConnectionId id);
   void remove_connection(ConnectionId id);
 
  private:
@@ -34,6 +37,8 @@ class HttpConnectionTable {
     std::string source;
     Callback on_evicted;
     Pool* pool = nullptr;
+    /// Of the first step, until the first request.
+    std::optional<std::chrono::steady_clock::time_point> handshake_time;
   };
 
   /// Returns the connection's `on_evicted`, if it was present.

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "net/http_session.hpp"
+#include "net/thread_job_queue.hpp"
 
 namespace proofledger {
 namespace {
@@ -12,7 +13,12 @@ class ThreadedHttpServer final : public HttpServer {
   ThreadedHttpServer(EventLoop& handler_loop, ClientDispatcher& dispatcher, const Options& options, HttpHandler handler)
       : context_{options.limits, options.security, std::move(handler), handler_loop, dispatcher},
         loops_(options.thread_count),
-        listener_loop_(loops_.empty() ? handler_loop : loops_.front()) {}
+        listener_loop_(loops_.empty() ? handler_loop : loops_.front()) {
+    if (loops_.empty()) return;
+    const auto post = std::bind_front(&EventLoop::post, &handler_loop);
+    context_.handshake_queue = &handshake_queue_.emplace("handshake", 2 * options.thread_count, post);
+    handshake_queue_->start_threads();
+  }
   ~ThreadedHttpServer() override { shut_down(); }
 
   Status listen(const std::string& address) {
@@ -34,6 +40,7 @@ class ThreadedHttpServer final : public HttpServer {
   void shut_down() override {
     for (EventLoop& loop : loops_) loop.stop();
     for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+    if (handshake_queue_) handshake_queue_->join_threads();
     for (EventLoop& loop : loops_) loop.shut_down();
   }
 
@@ -45,6 +52,7 @@ class ThreadedHttpServer final : public HttpServer {
   HttpServerContext context_;
   std::vector<EventLoop> loops_;
   EventLoop& listener_loop_;
+  std::optional<ThreadJobQueue> handshake_queue_;
   std::unique_ptr<Listener> listener_;
   std::vector<std::thread> threads_;
   ConnectionId next_id_ = 0;

@@ -13,7 +13,7 @@ class HttpServer {
     std::string address;
     HttpLimits limits;
     HttpSecurity security;
-    /// Threads for sockets, TLS and parsing; 0 runs them on the handler's loop.
+    /// Threads for sockets, TLS and parsing. Twice as many do handshakes. 0 runs all on the handler's loop.
     unsigned thread_count = 0;
   };
 

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <atomic>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
@@ -61,6 +62,7 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
     if (phase_ == Phase::closed) return;
     cancel_request();
     phase_ = Phase::closed;
+    is_closed_ = true;
     close_socket(socket_.get_socket());
     timer_.cancel();
     dispatched_request_.reset();
@@ -132,7 +134,32 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
 
   void read_input() {
     const bool is_bulk = phase_ == Phase::draining || (phase_ == Phase::reading && exchange_.is_header_checked);
-    has_input_ended_ = !socket_.receive_input(input_, is_bulk ? HttpSocket::read_size_max : read_ahead_size);
+    std::array<uint8_t, HttpSocket::read_size_max> buffer;
+    const auto bytes = socket_.receive_bytes(std::span(buffer).first(is_bulk ? buffer.size() : read_ahead_size));
+    if (bytes && socket_.is_in_handshake() && context_.handshake_queue != nullptr) {
+      return continue_handshake({bytes->begin(), bytes->end()});
+    }
+    handle_input(bytes && socket_.decode_bytes(*bytes, input_));
+  }
+
+  /// A wave of new connections must not delay the requests of the open ones, so another thread does their cryptography.
+  void continue_handshake(Bytes bytes) {
+    context_.connections.mark_in_handshake(id_);
+    is_awaiting_input_ = true;
+    const auto decode_bytes = [self = shared_from_this(), bytes = std::move(bytes)] {
+      std::string input;
+      const bool is_open = !self->is_closed_ && self->socket_.decode_bytes(bytes, input);
+      self->loop_.post([self, is_open, input = std::move(input)] {
+        self->is_awaiting_input_ = false;
+        self->input_ += input;
+        if (self->phase_ != Phase::closed) self->handle_input(is_open);
+      });
+    };
+    context_.handshake_queue->submit(decode_bytes, {});
+  }
+
+  void handle_input(bool is_open) {
+    has_input_ended_ = !is_open;
     if (phase_ == Phase::draining) {
       input_.clear();
       return has_input_ended_ ? close() : wait_for_input();
@@ -406,6 +433,8 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
   uint64_t response_count_ = 0;
   /// For a large body, and then for the response.
   std::optional<MemoryReservation> reservation_;
+  /// For the handshake threads.
+  std::atomic<bool> is_closed_ = false;
   bool is_authenticated_ = false;
   bool is_awaiting_input_ = false;
   bool is_awaiting_output_ = false;

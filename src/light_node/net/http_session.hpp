@@ -15,6 +15,8 @@ struct HttpServerContext {
   const HttpHandler handler;
   EventLoop& handler_loop;
   ClientDispatcher& dispatcher;
+  /// Null to do handshakes on the sessions' threads.
+  JobQueue* handshake_queue = nullptr;
   HttpConnectionTable connections{limits.connection_count_max};
   std::shared_ptr<MemoryQuota> body_quota = std::make_shared<MemoryQuota>(limits.buffered_body_size_max);
   std::shared_ptr<MemoryQuota> response_quota = std::make_shared<MemoryQuota>(limits.buffered_response_size_max);

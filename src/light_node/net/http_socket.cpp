@@ -16,15 +16,15 @@ constexpr size_t encryption_size_max = 4 * tls_record_size_max;
 HttpSocket::HttpSocket(TcpSocket socket, SSL_CTX* server_context)
     : socket_(std::move(socket)), server_context_(server_context) {}
 
-bool HttpSocket::receive_input(std::string& input, size_t size_max) {
-  std::array<uint8_t, read_size_max> buffer;
-  const ssize_t size = ::recv(socket_.native_handle(), buffer.data(), std::min(size_max, buffer.size()), MSG_DONTWAIT);
-  if (size == 0 || (size < 0 && errno != EAGAIN)) return false;
-  const ByteSpan bytes(buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0)));
-  if (!bytes.empty()) {
-    SSL_CTX* context = std::exchange(server_context_, nullptr);
-    if (context != nullptr && bytes.front() == tls_handshake_type) tls_.emplace(context, /*is_dialler=*/false);
-  }
+std::optional<ByteSpan> HttpSocket::receive_bytes(std::span<uint8_t> buffer) {
+  const ssize_t size = ::recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (size <= 0) return size < 0 && errno == EAGAIN ? std::optional(ByteSpan()) : std::nullopt;
+  SSL_CTX* context = std::exchange(server_context_, nullptr);
+  if (context != nullptr && buffer.front() == tls_handshake_type) tls_.emplace(context, /*is_dialler=*/false);
+  return buffer.first(static_cast<size_t>(size));
+}
+
+bool HttpSocket::decode_bytes(ByteSpan bytes, std::string& input) {
   const auto append_text = [&input](ByteSpan plaintext) {
     input += as_string_view(plaintext);
     return Status();
@@ -39,7 +39,7 @@ bool HttpSocket::receive_input(std::string& input, size_t size_max) {
 HttpSocket::FlushResult HttpSocket::flush_output() {
   while (true) {
     if (const FlushResult result = flush_ciphertext(); result != FlushResult::complete) return result;
-    if (output_.empty() || (tls_ && !has_handshake_ended_)) return FlushResult::complete;
+    if (output_.empty() || is_in_handshake()) return FlushResult::complete;
     const ByteSpan text = as_byte_span(output_.front());
     if (output_offset_ == text.size()) {
       output_.erase(output_.begin());

@@ -19,12 +19,15 @@ class HttpSocket {
   TcpSocket& get_socket() { return socket_; }
   /// Returns null without TLS.
   SSL* get_tls_handle() const { return tls_ ? tls_->get_handle() : nullptr; }
-  /// Makes this end a TLS client. The next receive_input() starts the handshake.
+  /// Makes this end a TLS client. The next decode_bytes() starts the handshake.
   void start_client_tls(SSL_CTX* context) { tls_.emplace(context, /*is_dialler=*/true); }
 
-  /// Reads up to `size_max` bytes, and appends their plaintext to `input`. Returns false if the input has ended or is
-  /// invalid. TLS may leave output to flush.
-  bool receive_input(std::string& input, size_t size_max);
+  /// Returns the part of `buffer` that it has filled, which may be empty, or nothing if the input has ended.
+  std::optional<ByteSpan> receive_bytes(std::span<uint8_t> buffer);
+  /// Appends the plaintext of received bytes to `input`, and may leave output to flush. Returns false if TLS has ended
+  /// or failed. It does not use the socket, so another thread may call it while no other method runs.
+  bool decode_bytes(ByteSpan bytes, std::string& input);
+  bool is_in_handshake() const { return tls_ && !has_handshake_ended_; }
   void queue_output(std::string text) { output_.push_back(std::move(text)); }
   /// Sends as much as the kernel accepts. Queued text waits for the end of a handshake, which is not `blocked`.
   FlushResult flush_output();

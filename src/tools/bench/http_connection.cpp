@@ -49,6 +49,9 @@ void HttpConnection::connect_to(const HttpEndpoint& endpoint, std::string_view t
                          if (credentials_.https_context) {
                            socket_->start_client_tls(credentials_.https_context->native_handle());
                            SSL_set1_host(socket_->get_tls_handle(), endpoint_->host.c_str());
+                           // The order of browsers and phones. A node uses the first that its own OpenSSL configuration
+                           // permits.
+                           SSL_set1_groups_list(socket_->get_tls_handle(), "X25519:P-256:P-384");
                            SSL_set_mode(socket_->get_tls_handle(), SSL_MODE_RELEASE_BUFFERS);
                            SSL_set_session(socket_->get_tls_handle(), ticket_.get());
                          }
@@ -92,7 +95,9 @@ void HttpConnection::wait_for_socket(TcpSocket::wait_type type, void (HttpConnec
 }
 
 void HttpConnection::read_input() {
-  const bool is_open = socket_->receive_input(input_, HttpSocket::read_size_max);
+  std::array<uint8_t, HttpSocket::read_size_max> buffer;
+  const std::optional<ByteSpan> bytes = socket_->receive_bytes(buffer);
+  const bool is_open = bytes && socket_->decode_bytes(*bytes, input_);
   if (!parse_input() || !is_open) return close();
   if (socket_ && socket_->get_unsent_size() > 0) flush_output();
   if (socket_) wait_for_socket(TcpSocket::wait_read, &HttpConnection::read_input);
