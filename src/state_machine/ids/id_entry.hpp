@@ -1,6 +1,9 @@
 #pragma once
 
-// The entries of an account's id trie, and the trie's hashes. docs/reference/formats.md specifies both.
+// The entries of an account's id trie. docs/reference/formats.md specifies them.
+
+#include <bit>
+#include <boost/endian/conversion.hpp>
 
 #include "crypto/hash.hpp"
 
@@ -56,6 +59,30 @@ inline bool get_slot_bit(const IdSlot& slot, uint32_t bit_index) {
   return ((slot.bytes[bit_index / 8] >> (7 - bit_index % 8)) & 1) != 0;
 }
 
+/// Returns the 64 bits from `bit_index`, which is a multiple of 64.
+inline uint64_t get_slot_word(const IdSlot& slot, uint32_t bit_index) {
+  return boost::endian::load_big_u64(&slot.bytes[bit_index / 8]);
+}
+
+/// Returns the length of the common prefix.
+inline uint32_t count_common_bits(const IdSlot& left, const IdSlot& right) {
+  for (uint32_t bit_index = 0; bit_index < slot_bit_count; bit_index += 64) {
+    const uint64_t difference = get_slot_word(left, bit_index) ^ get_slot_word(right, bit_index);
+    if (difference != 0) return bit_index + static_cast<uint32_t>(std::countl_zero(difference));
+  }
+  return slot_bit_count;
+}
+
+/// The order of IdSlot's operators, without their call of memcmp().
+struct SlotLess {
+  bool operator()(const IdSlot& left, const IdSlot& right) const {
+    uint32_t bit_index = 0;
+    while (bit_index + 64 < slot_bit_count && get_slot_word(left, bit_index) == get_slot_word(right, bit_index))
+      bit_index += 64;
+    return get_slot_word(left, bit_index) < get_slot_word(right, bit_index);
+  }
+};
+
 /// The first `length` bits of a slot. The other bits of `bits` are zero.
 struct IdPrefix {
   IdSlot bits;
@@ -64,7 +91,7 @@ struct IdPrefix {
   static IdPrefix from_slot(const IdSlot& slot, uint32_t length = slot_bit_count);
   /// Returns the longest prefix of this one that `slot` matches.
   IdPrefix truncate_to_match(const IdSlot& slot) const;
-  bool matches(const IdSlot& slot) const { return truncate_to_match(slot).length == length; }
+  bool matches(const IdSlot& slot) const { return count_common_bits(bits, slot) >= length; }
   /// Returns the prefix of the slots in one child of a branch with this prefix.
   IdPrefix append_bit(bool bit) const;
   bool starts_with(const IdPrefix& other) const { return length >= other.length && other.matches(bits); }
@@ -76,18 +103,18 @@ struct IdPrefix {
 /// `entries` must not be empty.
 IdPrefix compute_common_prefix(IdEntrySpan entries);
 
-inline IdSlot get_slot(const IdSlot& slot) {
+inline const IdSlot& get_slot(const IdSlot& slot) {
   return slot;
 }
-inline IdSlot get_slot(const IdEntry& entry) {
+inline const IdSlot& get_slot(const IdEntry& entry) {
   return entry.slot;
 }
 
 /// Returns those of the ascending slots or entries that match `prefix`.
 template <typename Element>
 std::span<const Element> select_by_prefix(std::span<const Element> elements, const IdPrefix& prefix) {
-  const auto begin =
-      std::ranges::partition_point(elements, [&](const Element& element) { return get_slot(element) < prefix.bits; });
+  const auto begin = std::ranges::partition_point(
+      elements, [&](const Element& element) { return SlotLess()(get_slot(element), prefix.bits); });
   return {begin, std::partition_point(begin, elements.end(),
                                       [&](const Element& element) { return prefix.matches(get_slot(element)); })};
 }
@@ -106,10 +133,5 @@ IdEntries merge_entries(IdEntrySpan left, IdEntrySpan right);
 
 /// Sorts `entries`, and merges those with equal slots.
 IdEntries normalize_entries(std::vector<IdEntry> entries);
-
-Hash hash_id_branch(const IdPrefix& prefix, const Hash& left_hash, const Hash& right_hash);
-
-/// Returns the root of the trie of `entries`, which must not be empty.
-Hash hash_id_subtree(IdEntrySpan entries);
 
 }  // namespace proofledger

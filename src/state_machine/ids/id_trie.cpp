@@ -30,86 +30,129 @@ void visit_overlapping_buckets(const IdNode& node, const IdPrefix& prefix, const
   }
 }
 
-/// `entries` are the union of `buffer` and the matching entries of `page`.
-IdNodePtr build_subtree(IdEntrySpan entries, const IdPage& page, IdEntrySpan buffer) {
+/// Sets `node`. `entries` are the union of `buffer` and the matching entries of `page`.
+IdHashBatch::Operand build_subtree(IdEntrySpan entries, const IdPage& page, IdEntrySpan buffer, IdNodePtr& node,
+                                   IdHashBatch& batch) {
+  const IdPrefix prefix = compute_common_prefix(entries);
   if (entries.size() <= id_bucket_entry_count_max) {
     const bool needs_page = page.file && !std::ranges::equal(entries, buffer);
-    return std::make_shared<const IdBucket>(
-        create_bucket_node(entries), IdBucket::Storage{needs_page ? page : IdPage(), {buffer.begin(), buffer.end()}});
+    auto bucket =
+        std::make_shared<IdBucket>(IdNode{{}, prefix, static_cast<uint8_t>(entries.size())},
+                                   IdBucket::Storage{needs_page ? page : IdPage(), {buffer.begin(), buffer.end()}});
+    const IdHashBatch::Operand hash = batch.add_subtree(entries, bucket->hash);
+    node = std::move(bucket);
+    return hash;
   }
-  const IdPrefix prefix = compute_common_prefix(entries);
   const auto halves = split_entries(entries, prefix);
   const auto buffers = split_entries(buffer, prefix);
-  return create_id_branch(prefix, build_subtree(halves[0], page, buffers[0]),
-                          build_subtree(halves[1], page, buffers[1]));
+  const auto branch = std::make_shared<IdBranch>(IdBranch{{.prefix = prefix}, {}});
+  node = branch;
+  return batch.add_branch(prefix, build_subtree(halves[0], page, buffers[0], branch->children[0], batch),
+                          build_subtree(halves[1], page, buffers[1], branch->children[1], batch), branch->hash);
 }
 
-/// The parts of a batch that need different subtrees.
-using SubtreeTasks = std::vector<std::function<void()>>;
+/// Enough to fill the SIMD lanes, and to outweigh the start of a task. A smaller batch stays on the calling thread.
+constexpr size_t task_slot_count_min = 64;
 
-/// Enough to outweigh the start of a task. A smaller batch stays on the calling thread.
-constexpr size_t task_slot_count_max = 32;
-
-void run_subtree_tasks(const SubtreeTasks& tasks, WorkerPool& workers) {
-  workers.run_tasks(tasks.size(), [&](size_t index) { tasks[index](); });
+/// Calls run_part(part, batch) for each of `parts`, in tasks that share a batch. A part has get_slot_count().
+template <typename Part, typename Function>
+void run_parts(const std::vector<Part>& parts, WorkerPool& workers, const Function& run_part) {
+  std::vector<size_t> task_ends;
+  for (size_t index = 0, slot_count = 0; index < parts.size(); ++index) {
+    slot_count += parts[index].get_slot_count();
+    if (slot_count < task_slot_count_min && index + 1 < parts.size()) continue;
+    task_ends.push_back(index + 1);
+    slot_count = 0;
+  }
+  workers.run_tasks(task_ends.size(), [&](size_t task_index) {
+    IdHashBatch batch;
+    for (size_t index = task_index == 0 ? 0 : task_ends[task_index - 1]; index < task_ends[task_index]; ++index) {
+      run_part(parts[index], batch);
+    }
+    batch.compute_hashes();
+  });
 }
 
-/// Sets `partial`. With `tasks`, it leaves the subtrees with few slots to them.
-void extract_node(const IdNode& node, std::span<const IdSlot> slots, PartialIdTrie::Node& partial,
-                  SubtreeTasks* tasks) {
-  const IdBranch* branch = get_branch(node);
+struct ExtractedPart {
+  const IdNode* node;
+  std::span<const IdSlot> slots;
+  PartialIdTrie::Node* partial;
+
+  size_t get_slot_count() const { return slots.size(); }
+};
+
+/// Sets the branches of `part.partial`, and passes each part that is a bucket, or has at most `slot_count_max` slots,
+/// to `visit`.
+template <typename Visitor>
+void extract_branches(const ExtractedPart& part, size_t slot_count_max, const Visitor& visit) {
+  const auto& [node, slots, partial] = part;
   if (slots.empty()) {
-    partial.hidden_hash = node.hash;
-  } else if (tasks != nullptr && slots.size() <= task_slot_count_max) {
-    tasks->emplace_back([&node, slots, &partial] { extract_node(node, slots, partial, nullptr); });
-  } else if (branch == nullptr) {
-    const auto& bucket = static_cast<const IdBucket&>(node);
-    partial = PartialIdTrie::Node::from_entries(bucket.read_entries(bucket.get_storage()), slots);
+    partial->hidden_hash = node->hash;
+  } else if (slots.size() <= slot_count_max || get_branch(*node) == nullptr) {
+    visit(part);
   } else {
-    partial.prefix = node.prefix;
-    partial.children.resize(2);
+    partial->prefix = node->prefix;
+    partial->children.resize(2);
     for (const size_t side : {0, 1}) {
-      extract_node(*branch->children[side], select_by_prefix(slots, node.prefix.append_bit(side == 1)),
-                   partial.children[side], tasks);
+      extract_branches({get_branch(*node)->children[side].get(),
+                        select_by_prefix(slots, node->prefix.append_bit(side == 1)), &partial->children[side]},
+                       slot_count_max, visit);
     }
   }
+}
+
+/// Returns the branch that replaces `old_branch` for `entries`, without their changes and without its hash.
+std::shared_ptr<IdBranch> copy_branch(const IdNodePtr& old_branch, IdEntrySpan entries) {
+  auto branch = std::make_shared<IdBranch>();
+  branch->prefix = old_branch->prefix.truncate_to_match(entries.front().slot).truncate_to_match(entries.back().slot);
+  if (branch->prefix.length == old_branch->prefix.length) {
+    branch->children = get_branch(*old_branch)->children;
+  } else {
+    branch->children[get_slot_bit(old_branch->prefix.bits, branch->prefix.length) ? 1 : 0] = old_branch;
+  }
+  return branch;
+}
+
+/// Replaces `node` by its new version.
+IdHashBatch::Operand update_node(IdNodePtr& node, IdEntrySpan entries, IdHashBatch& batch) {
+  if (entries.empty()) return {&node->hash};
+  if (!node) return build_subtree(entries, {}, entries, node, batch);
+  if (get_branch(*node) == nullptr) {
+    const auto& bucket = static_cast<const IdBucket&>(*node);
+    IdBucket::Storage storage = bucket.get_storage();
+    storage.buffer = merge_entries(storage.buffer, entries);
+    if (!storage.page.file) return build_subtree(storage.buffer, {}, storage.buffer, node, batch);
+    return build_subtree(bucket.read_entries(storage), storage.page, storage.buffer, node, batch);
+  }
+  const std::shared_ptr<IdBranch> branch = copy_branch(node, entries);
+  node = branch;
+  const auto halves = split_entries(entries, branch->prefix);
+  return batch.add_branch(branch->prefix, update_node(branch->children[0], halves[0], batch),
+                          update_node(branch->children[1], halves[1], batch), branch->hash);
+}
+
+struct UpdatedPart {
+  IdNodePtr* node;
+  IdEntrySpan entries;
+
+  size_t get_slot_count() const { return entries.size(); }
+};
+
+/// Replaces the branches above the subtrees with few entries, and leaves those subtrees to `parts`. Appends the new
+/// branches to `branches`, children first.
+void split_update(const UpdatedPart& part, std::vector<UpdatedPart>& parts, std::vector<IdBranch*>& branches) {
+  const auto& [node, entries] = part;
+  if (entries.empty()) return;
+  if (entries.size() <= task_slot_count_min || !*node || get_branch(**node) == nullptr) return parts.push_back(part);
+  const std::shared_ptr<IdBranch> branch = copy_branch(*node, entries);
+  *node = branch;
+  const auto halves = split_entries(entries, branch->prefix);
+  for (const size_t side : {0, 1}) split_update({&branch->children[side], halves[side]}, parts, branches);
+  branches.push_back(branch.get());
 }
 
 void hash_branch(IdBranch& branch) {
   branch.hash = hash_id_branch(branch.prefix, branch.children[0]->hash, branch.children[1]->hash);
-}
-
-struct DeferredUpdates {
-  SubtreeTasks tasks;
-  /// They are hashed after the tasks. Children precede their parents.
-  std::vector<IdBranch*> branches;
-};
-
-/// Replaces `node` by its new version. With `deferred`, it leaves the subtrees with few entries to its tasks.
-void update_node(IdNodePtr& node, IdEntrySpan entries, DeferredUpdates* deferred) {
-  if (entries.empty()) return;
-  if (deferred != nullptr && entries.size() <= task_slot_count_max) {
-    deferred->tasks.emplace_back([&node, entries] { update_node(node, entries, nullptr); });
-  } else if (!node) {
-    node = build_subtree(entries, {}, entries);
-  } else if (const IdBranch* old_branch = get_branch(*node); old_branch == nullptr) {
-    const auto& bucket = static_cast<const IdBucket&>(*node);
-    const IdBucket::Storage storage = bucket.get_storage();
-    node = build_subtree(merge_entries(bucket.read_entries(storage), entries), storage.page,
-                         merge_entries(storage.buffer, entries));
-  } else {
-    const auto branch = std::make_shared<IdBranch>();
-    branch->prefix = node->prefix.truncate_to_match(entries.front().slot).truncate_to_match(entries.back().slot);
-    if (branch->prefix.length == node->prefix.length) {
-      branch->children = old_branch->children;
-    } else {
-      branch->children[get_slot_bit(node->prefix.bits, branch->prefix.length) ? 1 : 0] = node;
-    }
-    const auto halves = split_entries(entries, branch->prefix);
-    for (const size_t side : {0, 1}) update_node(branch->children[side], halves[side], deferred);
-    deferred == nullptr ? hash_branch(*branch) : deferred->branches.push_back(branch.get());
-    node = branch;
-  }
 }
 
 }  // namespace
@@ -199,23 +242,36 @@ AttemptStates read_id_states(const IdNodePtr& root, const IdSlot& slot) {
   return bucket == nullptr ? AttemptStates() : bucket->read_states(slot);
 }
 
-IdNodePtr add_id_entries(const IdNodePtr& root, IdEntrySpan entries, WorkerPool& workers) {
-  IdNodePtr new_root = root;
-  DeferredUpdates deferred;
-  update_node(new_root, entries, &deferred);
-  run_subtree_tasks(deferred.tasks, workers);
-  for (IdBranch* branch : deferred.branches) hash_branch(*branch);
-  return new_root;
+void add_id_entries(std::span<IdTrieUpdate> updates, WorkerPool& workers) {
+  std::vector<UpdatedPart> parts;
+  std::vector<IdBranch*> branches;
+  for (IdTrieUpdate& update : updates) split_update({&update.root, update.entries}, parts, branches);
+  run_parts(parts, workers,
+            [](const UpdatedPart& part, IdHashBatch& batch) { update_node(*part.node, part.entries, batch); });
+  for (IdBranch* branch : branches) hash_branch(*branch);
+}
+
+std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests, WorkerPool& workers) {
+  std::vector<PartialIdTrie::Node> roots(requests.size());
+  std::vector<ExtractedPart> parts;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    auto& [root, slots] = requests[index];
+    if (root == nullptr) continue;
+    slots = sort_slots(slots);
+    extract_branches({root, slots, &roots[index]}, task_slot_count_min,
+                     [&](const ExtractedPart& part) { parts.push_back(part); });
+  }
+  run_parts(parts, workers, [](const ExtractedPart& subtree, IdHashBatch& batch) {
+    extract_branches(subtree, 0, [&](const ExtractedPart& part) {
+      const auto& bucket = static_cast<const IdBucket&>(*part.node);
+      part.partial->assign_entries(bucket.read_entries(bucket.get_storage()), part.slots, batch);
+    });
+  });
+  return {std::make_move_iterator(roots.begin()), std::make_move_iterator(roots.end())};
 }
 
 PartialIdTrie extract_id_paths(const IdNodePtr& root, std::span<const IdSlot> slots, WorkerPool& workers) {
-  if (!root) return {};
-  const std::vector<IdSlot> sorted_slots = sort_slots(slots);
-  PartialIdTrie::Node partial;
-  SubtreeTasks tasks;
-  extract_node(*root, sorted_slots, partial, &tasks);
-  run_subtree_tasks(tasks, workers);
-  return PartialIdTrie(std::move(partial));
+  return std::move(extract_id_paths({{root.get(), {slots.begin(), slots.end()}}}, workers).front());
 }
 
 }  // namespace proofledger

@@ -82,10 +82,23 @@ void adopt_id_page(const IdNode& root, const IdBucket& written, const IdPage& pa
 
 AttemptStates read_id_states(const IdNodePtr& root, const IdSlot& slot);
 
-// The next two share a batch of many slots among `workers`.
-/// Returns the version of the trie that also has the used states of `entries`.
-IdNodePtr add_id_entries(const IdNodePtr& root, IdEntrySpan entries, WorkerPool& workers);
-/// `slots` have any order.
+struct IdTrieUpdate {
+  IdNodePtr root;
+  IdEntries entries;
+};
+
+struct IdPathRequest {
+  /// Null for the empty trie.
+  const IdNode* root = nullptr;
+  /// In any order.
+  std::vector<IdSlot> slots;
+};
+
+// The next three share many slots among `workers`.
+/// Replaces each root by the version that also has the used states of its entries. After an exception, the roots are
+/// invalid, but the old versions are intact.
+void add_id_entries(std::span<IdTrieUpdate> updates, WorkerPool& workers);
+std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests, WorkerPool& workers);
 PartialIdTrie extract_id_paths(const IdNodePtr& root, std::span<const IdSlot> slots, WorkerPool& workers);
 
 inline std::optional<Hash> get_id_root_hash(const IdNodePtr& root) {

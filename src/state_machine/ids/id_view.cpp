@@ -149,9 +149,10 @@ const IdNodePtr& IdTrieView::update_trie(AccountId account_id, Height height) co
   for (Version& version : versions->second) {
     if (version.height > height) break;
     if (version.applied_count < version.changes.size()) {
-      version.root =
-          add_id_entries(version.applied_count == 0 ? *root : version.root,
-                         convert_to_entries(std::span(version.changes).subspan(version.applied_count)), workers_);
+      IdTrieUpdate update{version.applied_count == 0 ? *root : version.root,
+                          convert_to_entries(std::span(version.changes).subspan(version.applied_count))};
+      add_id_entries({&update, 1}, workers_);
+      version.root = std::move(update.root);
       version.applied_count = version.changes.size();
     }
     root = &version.root;

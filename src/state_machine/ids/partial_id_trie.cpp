@@ -16,19 +16,30 @@ NodeTag get_tag(const Node& node) {
   return node.entries.empty() ? NodeTag::empty : NodeTag::leaf;
 }
 
-Hash hash_node(const Node& node) {
-  if (node.hidden_hash) return *node.hidden_hash;
-  if (node.children.empty()) return hash_id_subtree(node.entries);
-  return hash_id_branch(node.prefix, hash_node(node.children[0]), hash_node(node.children[1]));
+IdHashBatch::Operand add_node(const Node& node, IdHashBatch& batch) {
+  if (node.hidden_hash) return {&*node.hidden_hash};
+  if (node.cached_hash) return {&*node.cached_hash};
+  if (node.children.empty()) return batch.add_subtree(node.entries, node.cached_hash.emplace());
+  return batch.add_branch(node.prefix, add_node(node.children[0], batch), add_node(node.children[1], batch),
+                          node.cached_hash.emplace());
 }
 
+Hash hash_node(const Node& node) {
+  if (node.hidden_hash) return *node.hidden_hash;
+  if (node.cached_hash) return *node.cached_hash;
+  IdHashBatch batch;
+  const Hash* hash = add_node(node, batch).hash;
+  batch.compute_hashes();
+  return *hash;
+}
+
+/// For a mutable trie, it also drops the cached hashes of the path.
 template <typename NodeType>
 NodeType& find_path_end(NodeType& root, const IdSlot& slot) {
-  NodeType* node = &root;
-  while (!node->children.empty() && node->prefix.matches(slot)) {
-    node = &node->children[get_slot_bit(slot, node->prefix.length) ? 1 : 0];
+  for (NodeType* node = &root;; node = &node->children[get_slot_bit(slot, node->prefix.length) ? 1 : 0]) {
+    if constexpr (!std::is_const_v<NodeType>) node->cached_hash.reset();
+    if (node->children.empty() || !node->prefix.matches(slot)) return *node;
   }
-  return *node;
 }
 
 template <typename NodeType>
@@ -42,6 +53,7 @@ Node extract_node(const Node& node, std::span<const IdSlot> slots) {
   if (slots.empty() && get_tag(node) != NodeTag::empty) return {.hidden_hash = hash_node(node)};
   if (node.children.empty()) return node;
   Node branch{.prefix = node.prefix};
+  branch.children.reserve(2);
   for (const bool bit : {false, true}) {
     branch.children.push_back(
         extract_node(node.children[bit ? 1 : 0], select_by_prefix(slots, node.prefix.append_bit(bit))));
@@ -101,15 +113,26 @@ void decode_node(Reader& reader, const IdPrefix& position, Node& node) {
 }  // namespace
 
 Node Node::from_entries(IdEntrySpan entries, std::span<const IdSlot> slots) {
-  if (slots.empty() && !entries.empty()) return {.hidden_hash = hash_id_subtree(entries)};
-  if (entries.size() <= id_leaf_entry_count_max) return {.entries = {entries.begin(), entries.end()}};
-  Node branch{.prefix = compute_common_prefix(entries)};
-  const auto halves = split_entries(entries, branch.prefix);
-  for (const bool bit : {false, true}) {
-    branch.children.push_back(
-        from_entries(halves[bit ? 1 : 0], select_by_prefix(slots, branch.prefix.append_bit(bit))));
+  Node node;
+  IdHashBatch batch;
+  node.assign_entries(entries, slots, batch);
+  batch.compute_hashes();
+  return node;
+}
+
+void Node::assign_entries(IdEntrySpan subtree_entries, std::span<const IdSlot> slots, IdHashBatch& batch) {
+  if (slots.empty() && !subtree_entries.empty()) {
+    batch.add_subtree(subtree_entries, hidden_hash.emplace());
+  } else if (subtree_entries.size() <= id_leaf_entry_count_max) {
+    entries.assign(subtree_entries.begin(), subtree_entries.end());
+  } else {
+    prefix = compute_common_prefix(subtree_entries);
+    children.resize(2);
+    const auto halves = split_entries(subtree_entries, prefix);
+    for (const size_t side : {0, 1}) {
+      children[side].assign_entries(halves[side], select_by_prefix(slots, prefix.append_bit(side == 1)), batch);
+    }
   }
-  return branch;
 }
 
 std::optional<Hash> PartialIdTrie::compute_root() const {
@@ -159,7 +182,8 @@ void PartialIdTrie::decode_from(Reader& reader) {
 
 std::vector<IdSlot> sort_slots(std::span<const IdSlot> slots) {
   std::vector<IdSlot> sorted(slots.begin(), slots.end());
-  std::ranges::sort(sorted);
+  sorted.erase(std::ranges::unique(sorted).begin(), sorted.end());
+  std::ranges::sort(sorted, SlotLess());
   return sorted;
 }
 

@@ -19,7 +19,7 @@ VIEW_MODEL = select_test("IdViewTest.MatchesModelAcrossRollbacks")
 QUARANTINE = select_snapshot_test("QuarantinedSnapshotKeepsItsPagesUntilItsHeightIsVerified")
 
 MUTATIONS = [
-    Mutation("id-branch-prefix", DIRECTORY + "id_entry.cpp", "Preimage{left_hash, right_hash, prefix}",
+    Mutation("id-branch-prefix", DIRECTORY + "id_hash_batch.cpp", "Preimage{left_hash, right_hash, prefix}",
              "Preimage{left_hash, right_hash, {{}, prefix.length}}",
              select_test("PartialIdTrieTest.AbsenceAtABranchDependsOnItsPrefix")),
     disable_condition("id-leaf-position", PARTIAL_TRIE, "!compute_common_prefix(node.entries).starts_with(position)",
