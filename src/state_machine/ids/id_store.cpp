@@ -11,14 +11,14 @@ const IdNodePtr& IdTries::get_root(AccountId account_id) const {
   return (*chunks_[chunk_index])[account_id % chunk_account_count];
 }
 
-void IdTries::set_root(AccountId account_id, IdNodePtr root) {
+IdNodePtr IdTries::set_root(AccountId account_id, IdNodePtr root) {
   const size_t chunk_index = account_id / chunk_account_count;
   chunks_.resize(std::max(chunks_.size(), chunk_index + 1));
   is_exclusive_.resize(chunks_.size());
   std::shared_ptr<Chunk>& chunk = chunks_[chunk_index];
   if (!is_exclusive_[chunk_index]) chunk = chunk ? std::make_shared<Chunk>(*chunk) : std::make_shared<Chunk>();
   is_exclusive_[chunk_index] = true;
-  (*chunk)[account_id % chunk_account_count] = std::move(root);
+  return std::exchange((*chunk)[account_id % chunk_account_count], std::move(root));
 }
 
 std::optional<AccountId> IdTries::find_next_account(uint64_t first_id) const {

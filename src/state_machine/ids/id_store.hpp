@@ -28,7 +28,8 @@ struct IdChange {
 class IdTries {
  public:
   const IdNodePtr& get_root(AccountId account_id) const;
-  void set_root(AccountId account_id, IdNodePtr root);
+  /// Returns the previous root.
+  IdNodePtr set_root(AccountId account_id, IdNodePtr root);
   /// Returns the first account from `first_id` on whose trie is not empty.
   std::optional<AccountId> find_next_account(uint64_t first_id) const;
   /// Takes time proportional to the number of chunks.
@@ -39,7 +40,8 @@ class IdTries {
   IdTries& operator=(IdTries&&) = default;
 
  private:
-  static constexpr size_t chunk_account_count = 1024;
+  /// After a copy, the first change of a chunk raises the reference count of each of its roots.
+  static constexpr size_t chunk_account_count = 128;
   using Chunk = std::array<IdNodePtr, chunk_account_count>;
 
   /// A chunk without tries is null.

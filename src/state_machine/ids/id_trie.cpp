@@ -56,11 +56,12 @@ constexpr size_t task_slot_count_min = 64;
 
 /// Calls run_part(part, batch) for each of `parts`, in tasks that share a batch. A part has get_slot_count().
 template <typename Part, typename Function>
-void run_parts(const std::vector<Part>& parts, WorkerPool& workers, const Function& run_part) {
+void run_parts(std::vector<Part>& parts, WorkerPool& workers, const Function& run_part,
+               size_t slot_count_min = task_slot_count_min) {
   std::vector<size_t> task_ends;
   for (size_t index = 0, slot_count = 0; index < parts.size(); ++index) {
     slot_count += parts[index].get_slot_count();
-    if (slot_count < task_slot_count_min && index + 1 < parts.size()) continue;
+    if (slot_count < slot_count_min && index + 1 < parts.size()) continue;
     task_ends.push_back(index + 1);
     slot_count = 0;
   }
@@ -249,6 +250,18 @@ void add_id_entries(std::span<IdTrieUpdate> updates, WorkerPool& workers) {
   run_parts(parts, workers,
             [](const UpdatedPart& part, IdHashBatch& batch) { update_node(*part.node, part.entries, batch); });
   for (IdBranch* branch : branches) hash_branch(*branch);
+}
+
+void release_id_tries(std::vector<ReplacedTrie> tries, WorkerPool& workers) {
+  constexpr size_t slot_count_min = 8 * task_slot_count_min;
+  for (size_t index = 0; index < tries.size(); ++index) {
+    if (!tries[index].root || tries[index].slot_count <= slot_count_min) continue;
+    const ReplacedTrie large = std::exchange(tries[index], {});
+    if (const IdBranch* branch = get_branch(*large.root)) {
+      for (const IdNodePtr& child : branch->children) tries.push_back({child, large.slot_count / 2});
+    }
+  }
+  run_parts(tries, workers, [](ReplacedTrie& trie, IdHashBatch& /*batch*/) { trie.root.reset(); }, slot_count_min);
 }
 
 std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests, WorkerPool& workers) {

@@ -101,6 +101,17 @@ void add_id_entries(std::span<IdTrieUpdate> updates, WorkerPool& workers);
 std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests, WorkerPool& workers);
 PartialIdTrie extract_id_paths(const IdNodePtr& root, std::span<const IdSlot> slots, WorkerPool& workers);
 
+struct ReplacedTrie {
+  IdNodePtr root;
+  /// About how many slots differ in its successor.
+  size_t slot_count = 0;
+
+  size_t get_slot_count() const { return slot_count; }
+};
+
+/// Drops the references, and frees many nodes on `workers`.
+void release_id_tries(std::vector<ReplacedTrie> tries, WorkerPool& workers);
+
 inline std::optional<Hash> get_id_root_hash(const IdNodePtr& root) {
   return root ? std::optional(root->hash) : std::nullopt;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "ids/id_read_set.hpp"
@@ -54,8 +55,7 @@ class IdOverlayView final : public IdView {
 
   std::shared_ptr<const IdStore> store_;
   IdReadSetPtr read_set_;
-  /// Not a hash table, because senders choose the keys.
-  std::map<AccountSlot, OverlayEntry> entries_;
+  AccountSlotMap<OverlayEntry> entries_;
   std::deque<ChangedBlock> unfinalized_blocks_;
   /// Finalized in this view, but perhaps not yet in the store.
   std::deque<ChangedBlock> finalized_blocks_;
@@ -73,12 +73,18 @@ class IdTrieView final : public IdView {
   /// Also passes the changes to the store.
   void finalize(Height height) override;
 
+  /// Hashes the changes of many accounts together. Until the next change, any thread may then call compute_root() for
+  /// them. `account_ids` has no duplicate.
+  void update_tries(std::span<const AccountId> account_ids) const { apply_changes(account_ids, UINT64_MAX); }
+
   // The next two return nothing for an account without entries. The second reads no page.
   std::optional<Hash> compute_root(AccountId account_id) const { return get_id_root_hash(update_trie(account_id)); }
   std::optional<Hash> get_finalized_root(AccountId account_id) const {
     return get_id_root_hash(store_->tries_.get_root(account_id));
   }
 
+  /// The same as extract_paths() for each account.
+  std::vector<PartialIdTrie> extract_all_paths(std::map<AccountId, std::vector<IdSlot>> slots_by_account) const;
   // The next two return the smallest trie that reveals `slots`, which have any order.
   PartialIdTrie extract_paths(AccountId account_id, std::span<const IdSlot> slots) const {
     return extract_id_paths(update_trie(account_id), slots, workers_);
@@ -91,7 +97,7 @@ class IdTrieView final : public IdView {
   /// An account's trie after one block.
   struct Version {
     Height height = 0;
-    std::vector<IdChange> changes;
+    boost::container::small_vector<IdChange, 1> changes;
     /// The previous version with the first `applied_count` changes. Unused while that count is 0.
     IdNodePtr root;
     size_t applied_count = 0;
@@ -102,15 +108,18 @@ class IdTrieView final : public IdView {
     std::vector<AccountId> account_ids;
   };
 
-  /// Returns the account's trie with all changes up to `height`.
-  const IdNodePtr& update_trie(AccountId account_id, Height height = UINT64_MAX) const;
+  /// Returns the account's trie with all changes.
+  const IdNodePtr& update_trie(AccountId account_id) const;
+  /// Brings the versions up to `height` up to date.
+  void apply_changes(std::span<const AccountId> account_ids, Height height) const;
+  void finalize_block(ChangedBlock& block);
 
   static constexpr unsigned thread_count_max = 8;
 
   std::shared_ptr<IdStore> store_;
   mutable WorkerPool workers_{std::min(get_core_count(), thread_count_max)};
   /// By ascending height. No version is without changes.
-  mutable std::map<AccountId, std::vector<Version>> versions_;
+  mutable boost::unordered_flat_map<AccountId, std::vector<Version>> versions_;
   std::deque<ChangedBlock> blocks_;
 };
 

@@ -1,8 +1,14 @@
 #include "ledger/account_section.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace proofledger {
+namespace {
+
+constexpr HashDomain extended_domain("proofledger extended account");
+
+}  // namespace
 
 Status validate_sections(const AccountSections& sections) {
   const auto section = std::ranges::adjacent_find(sections, std::greater_equal(), &AccountSection::type);
@@ -35,8 +41,12 @@ Hash hash_sections(const AccountSections& sections) {
 }
 
 Hash hash_extended_leaf(const Hash& base_hash, const Hash& sections_hash) {
-  static constexpr HashDomain extended_domain("proofledger extended account");
-  return hash_values(extended_domain, base_hash, sections_hash);
+  return hash_bytes(extended_domain,
+                    std::bit_cast<std::array<uint8_t, hash_block_size>>(std::array{base_hash, sections_hash}));
+}
+
+void hash_extended_leaves(std::span<const std::array<Hash, 2>> hashes, std::span<Hash> leaves) {
+  hash_contiguous(extended_domain, {reinterpret_cast<const uint8_t*>(hashes.data()), hashes.size_bytes()}, leaves);
 }
 
 }  // namespace proofledger

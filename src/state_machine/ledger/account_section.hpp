@@ -40,6 +40,8 @@ AccountSections add_entry_count(AccountSections sections, uint64_t entry_count, 
 Hash hash_sections(const AccountSections& sections);
 /// Returns the leaf of an account that has a section.
 Hash hash_extended_leaf(const Hash& base_hash, const Hash& sections_hash);
+/// The same for many accounts, with SIMD. `hashes` has the base hash and the sections' hash of each.
+void hash_extended_leaves(std::span<const std::array<Hash, 2>> hashes, std::span<Hash> leaves);
 /// Returns the leaf of any account.
 inline Hash hash_leaf(const Hash& base_hash, const AccountSections& sections) {
   return sections.empty() ? base_hash : hash_extended_leaf(base_hash, hash_sections(sections));

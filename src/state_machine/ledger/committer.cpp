@@ -119,8 +119,9 @@ class CursorCommitter final : public Committer {
       witness.accounts[index].sections = make_sections(ids_.compute_root(witness.account_ids[index]));
       witness.accounts[index].entry_count = store_.get_entry_counts().get_count(witness.account_ids[index]);
     }
-    for (const auto& [account_id, slots] : list_witness_slots(witness.transactions, witness.account_count)) {
-      witness.id_tries.push_back(encode(ids_.extract_paths(account_id, slots)));
+    for (const PartialIdTrie& trie :
+         ids_.extract_all_paths(list_witness_slots(witness.transactions, witness.account_count))) {
+      witness.id_tries.push_back(encode(trie));
     }
     export_witness_registry(store_.get_registry(), hash_registry(store_.get_registry()), witness);
     return witness;

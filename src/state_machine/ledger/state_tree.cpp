@@ -19,6 +19,7 @@ constexpr size_t node_batch_size = 32;
 constexpr size_t parallel_bucket_count_min = 2048;
 /// A parallel update has one task for each subtree this far below the root.
 constexpr uint32_t task_depth = 5;
+constexpr size_t section_task_size_min = 512;
 constexpr unsigned thread_count_max = 4;
 
 size_t get_level_width(size_t account_count, uint32_t level) {
@@ -50,10 +51,7 @@ class BucketNodes {
     }
     levels_[0].resize(records_.size());
     hash_account_records(records_, store.get_nonce_table(), levels_[0]);
-    for (uint32_t index = 0; !sections.is_empty() && index < records_.size(); ++index) {
-      const uint32_t bucket = buckets[index / bucket_account_count];
-      sections.extend_leaf((bucket << bucket_level) + (index % bucket_account_count), levels_[0][index]);
-    }
+    if (!sections.is_empty()) extend_leaves(sections, buckets);
     for (uint32_t level = 1; level <= bucket_level; ++level) {
       levels_[level].resize(get_level_width(records_.size(), level));
       hash_merkle_level(levels_[level - 1], levels_[level]);
@@ -67,6 +65,26 @@ class BucketNodes {
   }
 
  private:
+  void extend_leaves(const SectionTable& sections, std::span<const uint32_t> buckets) {
+    extended_indexes_.clear();
+    extended_inputs_.clear();
+    for (uint32_t index = 0; index < records_.size(); ++index) {
+      const AccountId account_id =
+          (buckets[index / bucket_account_count] << bucket_level) + (index % bucket_account_count);
+      if (const Hash* hash = sections.find_hash(account_id)) {
+        extended_indexes_.push_back(index);
+        extended_inputs_.push_back({levels_[0][index], *hash});
+      }
+    }
+    extended_leaves_.resize(extended_inputs_.size());
+    hash_extended_leaves(extended_inputs_, extended_leaves_);
+    for (size_t index = 0; index < extended_leaves_.size(); ++index)
+      levels_[0][extended_indexes_[index]] = extended_leaves_[index];
+  }
+
+  std::vector<uint32_t> extended_indexes_;
+  std::vector<std::array<Hash, 2>> extended_inputs_;
+  std::vector<Hash> extended_leaves_;
   std::vector<const AccountRecord*> records_;
   std::array<std::vector<Hash>, bucket_level + 1> levels_;
 };
@@ -88,14 +106,29 @@ StateTree::StateTree(const AccountStore& store, const IdTrieView& ids)
 void StateTree::invalidate_all_accounts() {
   dirty_buckets_.resize(get_level_width(store_.get_account_count(), bucket_level));
   std::iota(dirty_buckets_.begin(), dirty_buckets_.end(), 0);
-  for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) update_sections(account_id);
+  for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) {
+    if (ids_.compute_root(account_id) || store_.get_entry_counts().get_count(account_id) != 0)
+      invalidate_sections(account_id);
+  }
 }
 
 void StateTree::update_dirty_sections() {
   std::vector<AccountId> account_ids = std::exchange(dirty_section_accounts_, {});
   sort_by_integer_key(std::span(account_ids), std::identity());
   remove_adjacent_duplicates(account_ids);
-  for (const AccountId account_id : account_ids) update_sections(account_id);
+  if (account_ids.empty()) return;
+  ids_.update_tries(account_ids);
+  sections_.reserve_accounts(size_t{account_ids.back()} + 1);
+  std::vector<size_t> offsets{0};
+  for (size_t offset = 1; offset < account_ids.size(); ++offset) {
+    const bool starts_chunk = account_ids[offset] / SectionTable::chunk_account_count !=
+                              account_ids[offset - 1] / SectionTable::chunk_account_count;
+    if (starts_chunk && offset - offsets.back() >= section_task_size_min) offsets.push_back(offset);
+  }
+  offsets.push_back(account_ids.size());
+  workers_.run_tasks(offsets.size() - 1, [&](size_t index) {
+    for (size_t offset = offsets[index]; offset < offsets[index + 1]; ++offset) update_sections(account_ids[offset]);
+  });
 }
 
 void StateTree::update_sections(AccountId account_id) {
