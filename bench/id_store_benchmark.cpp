@@ -29,7 +29,7 @@ struct Options {
 };
 
 constexpr size_t block_size = 5000;
-constexpr unsigned prefetch_thread_count = 16;
+constexpr unsigned prefetch_thread_count = 4;
 
 class Benchmark {
  public:
@@ -78,12 +78,14 @@ class Benchmark {
 
   void prefetch_pages(std::span<const IdSlot> slots) {
     const uint64_t initial_read_count = directory_->get_read_count();
+    const auto read_set = std::make_shared<IdReadSet>(store_, prefetch_thread_count);
     workers_.run_tasks(prefetch_thread_count, [&](size_t task_index) {
       std::vector<AccountSlot> part;
       for (size_t index = task_index; index < slots.size(); index += prefetch_thread_count)
         part.push_back({0, slots[index]});
-      store_->prefetch_pages(part);
+      read_set->read_part(task_index, part);
     });
+    executor_.set_read_set(read_set);
     prefetch_read_count_ += directory_->get_read_count() - initial_read_count;
   }
 
@@ -103,6 +105,7 @@ class Benchmark {
           PROOFLEDGER_ASSERT(executor_.get_state(0, slot, index) == AttemptState::unused, "a new key is used");
           executor_.set_state(height_, 0, slot, index, AttemptState::applied);
         }
+        executor_.set_read_set(nullptr);
         executor_.finalize(height_);
       });
       measure_stage("witness", [&] { witness_size_ += encode(committer_.extract_paths(0, slots)).size(); });

@@ -46,6 +46,8 @@ class File {
   virtual void truncate(uint64_t size) = 0;
   /// Makes earlier writes and truncations durable. A new file's name also needs FileSystem::sync_directory().
   virtual void sync() = 0;
+  /// Starts to read a range into the page cache, and does not wait.
+  virtual void prefetch_range(uint64_t /*offset*/, uint64_t /*size*/) const {}
   /// Advises that the synced bytes in a range need not stay in the page cache.
   virtual void evict_from_cache(uint64_t /*offset*/, uint64_t /*size*/) {}
 };

@@ -249,9 +249,11 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
     std::vector<Transaction> transactions(candidates.size());
     std::ranges::transform(candidates, transactions.begin(), &Candidate::transaction);
     VerifiedBatch batch{std::move(candidates), check_without_state(transactions, chain.chain_id)};
+    std::vector<AccountSlot> slots;
     for (size_t index = 0; store->has_pages() && index < transactions.size(); ++index) {
-      if (!batch.refusal_reasons[index]) store->prefetch_pages(list_id_slots({&transactions[index], 1}));
+      if (!batch.refusal_reasons[index]) std::ranges::copy(list_id_slots({&transactions[index], 1}), std::back_inserter(slots));
     }
+    store->prefetch_pages(slots);
     return batch;
   };
   run_job(job_queue_, std::move(work), [this, &queue, client, weight](const VerifiedBatch& batch) {

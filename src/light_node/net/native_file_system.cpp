@@ -93,6 +93,11 @@ class NativeFile final : public File {
     call_checked("sync", path_, [&] { return ::fdatasync(descriptor_); });
   }
 
+  void prefetch_range(uint64_t offset, uint64_t size) const override {
+    // A failed read is reported by the read_at() that follows.
+    ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+  }
+
   void evict_from_cache(uint64_t offset, uint64_t size) override {
     // For an open regular file and a valid range, the call cannot fail.
     ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);

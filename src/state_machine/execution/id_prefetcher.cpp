@@ -5,9 +5,9 @@
 namespace proofledger {
 namespace {
 
-/// The reads that are queued at the disk.
-constexpr unsigned thread_count = 16;
-constexpr size_t job_transaction_count_min = 16;
+/// Each keeps many reads in flight. More threads cost more CPU time, and did not raise a disk's rate.
+constexpr unsigned thread_count = 4;
+constexpr size_t job_transaction_count_min = 256;
 
 }  // namespace
 

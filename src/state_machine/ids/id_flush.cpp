@@ -17,30 +17,31 @@ std::vector<StoredBucket> IdFlush::write_buckets(uint64_t size_max) {
     writer_.emplace(directory.get_file_system(), directory.get_path(), file_number_);
   }
   std::vector<StoredBucket> buckets;
+  // By index in `buckets`. Their old pages are read in a second loop, so that many reads are in flight.
+  std::vector<std::pair<size_t, IdBucketPtr>> selected_buckets;
   for (uint64_t written_size = 0; written_size < size_max;) {
     const IdBucketPtr bucket = cursor_.advance(tries_);
     if (!bucket) break;
-    buckets.push_back(store_bucket(cursor_.get_account_id(), bucket, written_size));
+    IdBucket::Storage storage = bucket->get_storage();
+    const IdPage& page = storage.page;
+    StoredBucket& stored = buckets.emplace_back(StoredBucket{.account_id = cursor_.get_account_id()});
+    if (plan_.select_bucket(*bucket, storage)) {
+      if (page.file) page.file->start_read(page.offset, page.entry_count);
+      selected_buckets.emplace_back(buckets.size() - 1, bucket);
+      written_size += compute_id_page_size(bucket->bucket_entry_count);
+    } else {
+      if (page.file) stored.page = {bucket->get_node(), page.file->get_number(), page.offset, page.entry_count};
+      stored.buffer = std::move(storage.buffer);
+    }
+    written_size += sizeof(StoredBucket) + (stored.buffer.size() * sizeof(IdEntry));
+  }
+  for (const auto& [index, bucket] : selected_buckets) {
+    const uint64_t offset = writer_.value().append_page(bucket->read_uncached_entries());
+    written_buckets_.push_back({buckets[index].account_id, bucket, offset});
+    buckets[index].page = {bucket->get_node(), file_number_, offset, bucket->bucket_entry_count};
   }
   if (buckets.empty() && writer_) writer_->commit();
   return buckets;
-}
-
-StoredBucket IdFlush::store_bucket(AccountId account_id, const IdBucketPtr& bucket, uint64_t& written_size) {
-  IdBucket::Storage storage = bucket->get_storage();
-  StoredBucket stored{.account_id = account_id};
-  if (plan_.select_bucket(*bucket, storage)) {
-    const uint64_t offset = writer_.value().append_page(bucket->read_uncached_entries());
-    written_buckets_.push_back({account_id, bucket, offset});
-    written_size += compute_id_page_size(bucket->bucket_entry_count);
-    stored.page = {bucket->get_node(), file_number_, offset, bucket->bucket_entry_count};
-  } else {
-    const IdPage& page = storage.page;
-    if (page.file) stored.page = {bucket->get_node(), page.file->get_number(), page.offset, page.entry_count};
-    stored.buffer = std::move(storage.buffer);
-  }
-  written_size += sizeof(StoredBucket) + (stored.buffer.size() * sizeof(IdEntry));
-  return stored;
 }
 
 void IdFlush::sync() {

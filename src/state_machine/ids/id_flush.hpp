@@ -37,8 +37,6 @@ class IdFlush {
     uint64_t offset = 0;
   };
 
-  StoredBucket store_bucket(AccountId account_id, const IdBucketPtr& bucket, uint64_t& written_size);
-
   std::shared_ptr<IdStore> store_;
   IdTries tries_;
   IdFlushPlan plan_;

@@ -44,11 +44,15 @@ IdPageFile::IdPageFile(std::shared_ptr<IdPageDirectory> directory, uint64_t numb
   directory_->file_size_total_ += size_;
 }
 
+IdPageCache& IdPageFile::get_cache(uint64_t offset) const {
+  return directory_->caches_[XXH3_64bits(&offset, sizeof(offset)) % IdPageDirectory::cache_count];
+}
+
 IdEntriesPtr IdPageFile::read_cached_page(uint64_t offset, size_t entry_count) const {
-  IdEntriesPtr entries = directory_->cache_.find_page({number_, offset});
+  IdEntriesPtr entries = get_cache(offset).find_page({number_, offset});
   if (entries) return entries;
   entries = std::make_shared<const IdEntries>(read_page(offset, entry_count));
-  directory_->cache_.insert_page({number_, offset}, entries);
+  get_cache(offset).insert_page({number_, offset}, entries);
   return entries;
 }
 

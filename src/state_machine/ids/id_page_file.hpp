@@ -4,6 +4,7 @@
 // file's number and the offset. Only a snapshot tells where the pages are. See docs/internals/storage.md.
 
 #include <atomic>
+#include <deque>
 #include <optional>
 
 #include "ids/id_page.hpp"
@@ -27,7 +28,9 @@ class IdPageDirectory {
  public:
   /// `file_system` must outlive every read.
   IdPageDirectory(FileSystem& file_system, std::filesystem::path path, uint64_t cache_size)
-      : file_system_(file_system), path_(std::move(path)), cache_(cache_size) {}
+      : file_system_(file_system), path_(std::move(path)) {
+    while (caches_.size() < cache_count) caches_.emplace_back(cache_size / cache_count);
+  }
 
   FileSystem& get_file_system() const { return file_system_; }
   const std::filesystem::path& get_path() const { return path_; }
@@ -44,9 +47,12 @@ class IdPageDirectory {
  private:
   friend class IdPageFile;
 
+  /// Each has its own mutex.
+  static constexpr size_t cache_count = 16;
+
   FileSystem& file_system_;
   std::filesystem::path path_;
-  IdPageCache cache_;
+  std::deque<IdPageCache> caches_;
   std::atomic<uint64_t> file_size_total_ = 0;
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<bool> has_failed_ = false;
@@ -68,13 +74,16 @@ class IdPageFile {
   /// Returns false if the file has been removed, so that no new snapshot can refer to it.
   bool is_at_path() const { return file_->is_at_path(); }
 
-  bool is_page_cached(uint64_t offset) const { return directory_->cache_.find_page({number_, offset}) != nullptr; }
+  bool is_page_cached(uint64_t offset) const { return get_cache(offset).find_page({number_, offset}) != nullptr; }
+  /// Queues the read at the disk, so that one thread can keep many in flight.
+  void start_read(uint64_t offset, size_t entry_count) const { file_->prefetch_range(offset, compute_id_page_size(entry_count)); }
   // The next two throw IdPageError.
   IdEntriesPtr read_cached_page(uint64_t offset, size_t entry_count) const;
   /// Neither uses nor fills the cache.
   IdEntries read_page(uint64_t offset, size_t entry_count) const;
 
  private:
+  IdPageCache& get_cache(uint64_t offset) const;
   template <typename Exception>
   [[noreturn]] void fail_read(uint64_t offset, std::string_view reason) const;
 

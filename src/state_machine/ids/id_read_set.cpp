@@ -20,9 +20,9 @@ IdReadSet::IdReadSet(std::shared_ptr<const IdStore> store, size_t part_count)
 
 void IdReadSet::read_part(size_t part_index, std::span<const AccountSlot> slots) {
   try {
-    for (const AccountSlot& key : slots) {
-      parts_[part_index].emplace_back(key, read_id_states(store_->get_root(key.account_id), key.slot));
-    }
+    const std::vector<AttemptStates> states = store_->read_states(slots);
+    parts_[part_index].reserve(slots.size());
+    for (size_t index = 0; index < slots.size(); ++index) parts_[part_index].emplace_back(slots[index], states[index]);
   } catch (const IdPageError&) {
     parts_[part_index].clear();
   }

@@ -96,11 +96,34 @@ bool IdStore::are_pages_cached(std::span<const AccountSlot> slots) const {
 }
 
 void IdStore::prefetch_pages(std::span<const AccountSlot> slots) const try {
-  for (const AccountSlot& key : slots) {
-    if (const IdPage page = find_page(key); page.file) page.file->read_cached_page(page.offset, page.entry_count);
-  }
+  read_states(slots);
 } catch (const IdPageError&) {
   return;
+}
+
+std::vector<AttemptStates> IdStore::read_states(std::span<const AccountSlot> slots) const {
+  // The reads that one thread queues at the disk.
+  constexpr size_t window_size = 64;
+  std::vector<AttemptStates> states;
+  states.reserve(slots.size());
+  while (!slots.empty()) {
+    const auto window = slots.first(std::min(window_size, slots.size()));
+    slots = slots.subspan(window.size());
+    std::array<IdNodePtr, window_size> roots;
+    std::unique_lock lock(mutex_);
+    for (size_t index = 0; index < window.size(); ++index) roots[index] = tries_.get_root(window[index].account_id);
+    lock.unlock();
+    std::array<const IdBucket*, window_size> buckets{};
+    for (size_t index = 0; index < window.size(); ++index) {
+      buckets[index] = find_id_bucket(roots[index], window[index].slot);
+      const IdPage page = buckets[index] == nullptr ? IdPage() : buckets[index]->get_page();
+      if (page.file && !page.file->is_page_cached(page.offset)) page.file->start_read(page.offset, page.entry_count);
+    }
+    for (size_t index = 0; index < window.size(); ++index) {
+      states.push_back(buckets[index] == nullptr ? AttemptStates() : buckets[index]->read_states(window[index].slot));
+    }
+  }
+  return states;
 }
 
 bool IdStore::scrub_pages(IdBucketCursor& cursor, size_t bucket_count) const {

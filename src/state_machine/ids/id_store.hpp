@@ -92,6 +92,9 @@ class IdStore {
   /// Loads the pages of `slots` into the cache, so that reading and setting their states does not block. Blocking.
   /// It stops at a failed read, after which has_failed() holds.
   void prefetch_pages(std::span<const AccountSlot> slots) const;
+  /// Returns the states of each of `slots`, and leaves their pages in the cache. It keeps many reads in flight.
+  /// Blocking. Throws IdPageError.
+  std::vector<AttemptStates> read_states(std::span<const AccountSlot> slots) const;
   /// Reads the pages of the next `bucket_count` buckets from their files. Returns false after the last bucket.
   /// Blocking. Throws IdPageError.
   bool scrub_pages(IdBucketCursor& cursor, size_t bucket_count) const;

@@ -159,13 +159,12 @@ void hash_branch(IdBranch& branch) {
 }  // namespace
 
 AttemptStates IdBucket::read_states(const IdSlot& slot) const {
-  if (!prefix.matches(slot)) return {};
   auto lock = lock_storage(*this);
   AttemptStates states = find_states(storage_.buffer, slot);
   const IdPage page = storage_.page;
   lock.unlock();
   if (page.file) states.add_states(find_states(*page.file->read_cached_page(page.offset, page.entry_count), slot));
-  return states;
+  return prefix.matches(slot) ? states : AttemptStates();
 }
 
 IdEntries IdBucket::read_entries(const Storage& storage) const {

@@ -42,6 +42,7 @@ class IdBucket : public IdNode {
 
   const IdNode& get_node() const { return *this; }
 
+  /// Caches the page even if `slot` is outside the prefix, because adding that slot needs it.
   AttemptStates read_states(const IdSlot& slot) const;
   /// `storage` must be a result of get_storage().
   IdEntries read_entries(const Storage& storage) const;
