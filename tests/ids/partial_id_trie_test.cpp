@@ -105,6 +105,18 @@ TEST(PartialIdTrieTest, AbsenceAtABranchDependsOnItsPrefix) {
   EXPECT_NE(forged.compute_root(), genuine.compute_root());
 }
 
+TEST(PartialIdTrieTest, CachedRootFollowsEachChange) {
+  std::mt19937_64 random(1);
+  IdModel model;
+  PartialIdTrie trie;
+  for (int count = 0; count < 300; ++count) {
+    const ModelState change = model.draw_change(random);
+    model.set_state(change);
+    trie.set_state(change.slot, change.index, change.state);
+    ASSERT_EQ(trie.compute_root(), model.compute_root());
+  }
+}
+
 TEST(PartialIdTrieTest, DecodingRejectsMalformedNodes) {
   using testing::HasSubstr;
   const Node hidden{.hidden_hash = Hash()};

@@ -251,7 +251,8 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
     VerifiedBatch batch{std::move(candidates), check_without_state(transactions, chain.chain_id)};
     std::vector<AccountSlot> slots;
     for (size_t index = 0; store->has_pages() && index < transactions.size(); ++index) {
-      if (!batch.refusal_reasons[index]) std::ranges::copy(list_id_slots({&transactions[index], 1}), std::back_inserter(slots));
+      if (!batch.refusal_reasons[index])
+        std::ranges::copy(list_id_slots({&transactions[index], 1}), std::back_inserter(slots));
     }
     store->prefetch_pages(slots);
     return batch;

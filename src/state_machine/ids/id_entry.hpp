@@ -103,10 +103,10 @@ struct IdPrefix {
 /// `entries` must not be empty.
 IdPrefix compute_common_prefix(IdEntrySpan entries);
 
-inline const IdSlot& get_slot(const IdSlot& slot) {
+inline IdSlot get_slot(const IdSlot& slot) {
   return slot;
 }
-inline const IdSlot& get_slot(const IdEntry& entry) {
+inline IdSlot get_slot(const IdEntry& entry) {
   return entry.slot;
 }
 

@@ -76,7 +76,9 @@ class IdPageFile {
 
   bool is_page_cached(uint64_t offset) const { return get_cache(offset).find_page({number_, offset}) != nullptr; }
   /// Queues the read at the disk, so that one thread can keep many in flight.
-  void start_read(uint64_t offset, size_t entry_count) const { file_->prefetch_range(offset, compute_id_page_size(entry_count)); }
+  void start_read(uint64_t offset, size_t entry_count) const {
+    file_->prefetch_range(offset, compute_id_page_size(entry_count));
+  }
   // The next two throw IdPageError.
   IdEntriesPtr read_cached_page(uint64_t offset, size_t entry_count) const;
   /// Neither uses nor fills the cache.

@@ -190,7 +190,8 @@ void IdTrieView::apply_changes(std::span<const AccountId> account_ids, Height he
       std::vector<Version>& versions = entry->second;
       // Only the newest versions can be outdated.
       auto version = std::ranges::upper_bound(versions, height, {}, &Version::height);
-      if (version == versions.begin() || !is_outdated(*--version)) continue;
+      if (version == versions.begin() || !is_outdated(version[-1])) continue;
+      --version;
       if (version != versions.begin() && is_outdated(version[-1])) remaining_ids.push_back(account_id);
       while (version != versions.begin() && is_outdated(version[-1])) --version;
       const IdNodePtr& previous_root =

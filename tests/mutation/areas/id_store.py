@@ -22,6 +22,8 @@ MUTATIONS = [
     Mutation("id-branch-prefix", DIRECTORY + "id_hash_batch.cpp", "Preimage{left_hash, right_hash, prefix}",
              "Preimage{left_hash, right_hash, {{}, prefix.length}}",
              select_test("PartialIdTrieTest.AbsenceAtABranchDependsOnItsPrefix")),
+    Mutation("id-cached-hash-after-change", PARTIAL_TRIE, "node->cached_hash.reset();", "std::ignore = node;",
+             select_test("PartialIdTrieTest.CachedRootFollowsEachChange")),
     disable_condition("id-leaf-position", PARTIAL_TRIE, "!compute_common_prefix(node.entries).starts_with(position)",
                       MALFORMED_NODES),
     disable_condition("id-branch-position", PARTIAL_TRIE, "!node.prefix.starts_with(position)", MALFORMED_NODES),
