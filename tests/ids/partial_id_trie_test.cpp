@@ -106,14 +106,16 @@ TEST(PartialIdTrieTest, AbsenceAtABranchDependsOnItsPrefix) {
 }
 
 TEST(PartialIdTrieTest, CachedRootFollowsEachChange) {
-  std::mt19937_64 random(1);
-  IdModel model;
-  PartialIdTrie trie;
-  for (int count = 0; count < 300; ++count) {
-    const ModelState change = model.draw_change(random);
-    model.set_state(change);
-    trie.set_state(change.slot, change.index, change.state);
-    ASSERT_EQ(trie.compute_root(), model.compute_root());
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    std::mt19937_64 random(seed);
+    IdModel model;
+    PartialIdTrie trie;
+    for (int count = 0; count < 300; ++count) {
+      const ModelState change = model.draw_change(random);
+      model.set_state(change);
+      trie.set_state(change.slot, change.index, change.state);
+      ASSERT_EQ(trie.compute_root(), model.compute_root());
+    }
   }
 }
 
