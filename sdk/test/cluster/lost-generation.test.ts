@@ -5,7 +5,6 @@ import { after, before, describe, test } from "node:test";
 
 import { type FinalOutcome, LostBlockError } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 
 const account = 5;
 
