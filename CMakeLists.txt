@@ -31,7 +31,7 @@ add_module_group(foundations base crypto runtime)
 add_module_group(light_node chain proof storage membership overlay consensus net files node validator)
 add_module_group(state_machine ids ledger ordering execution api)
 add_module_group(full_node history availability recovery backup prover proving
-  access sessions queries admission ingress http_api diagnosis explorer producer)
+  access sessions queries admission ingress http_api diagnosis explorer replication producer replica)
 add_module_group(clients client csv wallet payout)
 add_module_group(tools bench deployment audit governance import cli)
 include(cmake/client_library.cmake)
@@ -53,7 +53,7 @@ endif()
 
 # Everything in bin/. The faulty node is a test program, so it exists only with BUILD_TESTING.
 add_custom_target(programs)
-foreach(program proofledger proofledger-producer proofledger-prover proofledger-validator proofledger-faulty-node)
+foreach(program proofledger proofledger-producer proofledger-replica proofledger-prover proofledger-validator proofledger-faulty-node)
   if(TARGET ${program})
     add_dependencies(programs ${program})
   endif()

@@ -569,7 +569,7 @@ paths:
       tags: [client]
       operationId: getDiagnosis
       summary: Read what `proofledger diagnose` says when it asks only this producer
-      description: Unlike the command, it does not wait for a new block, so a loss of stake shows 3 s after the next ballot.
+      description: Unlike the command, it does not wait for a new block, so a loss of stake shows 3 s after the next ballot. A replica answers 404.
       security: []
       responses:
         "200":

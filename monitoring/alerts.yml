@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: The holder at {{ $labels.instance }} is running but not ready.
 
+      - alert: ProofledgerReplicaUnready
+        expr: avg_over_time(proofledger_replica_refusing[1m]) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica at {{ $labels.instance }} is running but refuses clients.
+
       - alert: ProofledgerCopiesLow
         expr: max by (job) (proofledger_block_copies_min) < 3
         for: 1m

@@ -387,3 +387,17 @@ tests:
             exp_annotations:
               summary: The holder at failed-at-start found a corrupt or unreadable page of payment ids.
       - {alertname: ProofledgerIdStoreFailed, eval_time: 57m}
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_replica_refusing{job="proofledger", instance="a"}
+        values: 0 0 1 1 1 1 0 0 0
+    alert_rule_test:
+      - {alertname: ProofledgerReplicaUnready, eval_time: 1m}
+      - alertname: ProofledgerReplicaUnready
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: warning}
+            exp_annotations:
+              summary: The replica at a is running but refuses clients.
+      - {alertname: ProofledgerReplicaUnready, eval_time: 8m}

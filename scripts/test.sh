@@ -27,6 +27,15 @@ run_short_history_check() {
     --timeout-seconds 300 --faults "$(IFS=, && echo "${faults[*]}")"
 }
 
+run_replica_history_check() {
+  local faults=(
+    kill:replica+kill:leader pause:all-replicas erase:replica+pause:follower restore-old-copy:replica
+    replace:follower pause:holder-majority flip-bits:replica restore-cluster:all-nodes
+  )
+  scripts/check-history.sh --seed 1 --seconds 30 --rate 15 --bench-rate 200 --validators 4 --replicas 2 --wallets 100 \
+    --timeout-seconds 300 --faults "$(IFS=, && echo "${faults[*]}")"
+}
+
 run_sharded_history_check() {
   local settings=(
     producer.unsharded_block_count=1 producer.block_interval_ms=25
@@ -62,7 +71,7 @@ run_stage() {
       scripts/build.sh release programs && npm --prefix sdk run --silent build && npm --prefix sdk run test:cluster
       ;;
     packages) scripts/build-packages.sh && run_packaging_tests ;;
-    history) scripts/build.sh release programs && run_short_history_check ;;
+    history) scripts/build.sh release programs && run_short_history_check && run_replica_history_check ;;
     sharded-history) scripts/build.sh release programs && run_sharded_history_check ;;
     *)
       echo "error: unknown stage $1" >&2

@@ -38,8 +38,13 @@ const RESERVED_WALLET_COUNT = 4;
 async function injectFaults(injector: FaultInjector, settings: LocalRunSettings): Promise<void> {
   const deadlineMs = getTimeMs() + 1000 * settings.seconds;
   await sleep(BENCH_START_MS);
+  const hasReplicas = Boolean(settings.nodeCounts.replica_count);
   let index = 0;
-  for (const episode of generateEpisodes(new Random(`${settings.seed}/schedule`), settings.fixedEpisodes)) {
+  for (const episode of generateEpisodes(
+    new Random(`${settings.seed}/schedule`),
+    settings.fixedEpisodes,
+    hasReplicas,
+  )) {
     if (!settings.fixedEpisodes && getTimeMs() > deadlineMs) return;
     if (!(await injector.runEpisode(episode, `${settings.seed}/episode/${index++}`))) return;
   }

@@ -7,6 +7,7 @@ import { type CheckerSettings, checkHistory, formatReport } from "./checker/chec
 import { parseEpisodes } from "./faults/schedule.js";
 import { readChain } from "./format/chain.js";
 import { parseHex } from "./format/encoding.js";
+import { servesClients } from "./format/membership.js";
 import { createHistoryFile, readHistoryFiles } from "./history.js";
 import { recordLocalRun } from "./local-run.js";
 import { formatOptions, Options, type OptionTable, UsageError } from "./options.js";
@@ -43,6 +44,7 @@ const RUN_OPTIONS = {
   "bench-keys": ["none", "Idempotency keys of those transfers, as for bench; others need --account-mode ids"],
   producers: ["4", "Producer count"],
   archives: ["0", "Archive count"],
+  replicas: ["0", "Replica count"],
   provers: ["2", "Prover count"],
   validators: ["9", "Validator count"],
   wallets: ["1000", "Genesis wallet count"],
@@ -65,7 +67,10 @@ const RUN_OPTIONS = {
 const RECORD_OPTIONS = {
   genesis: [undefined, "Genesis file"],
   "wallet-seed-file": [undefined, "Seed of the development wallets, for the key of the registrar"],
-  nodes: [undefined, "NAME=URL,... of all holders and of the validators to poll, or the path of a cluster.json"],
+  nodes: [
+    undefined,
+    "NAME=URL,... of all holders and replicas and of the validators to poll, or the path of a cluster.json",
+  ],
   "validator-sample": ["32", "Most validators of a cluster.json to poll"],
   "token-file": ["", "API token for all accounts; otherwise client.token beside the genesis, if it exists"],
   "ca-file": ["", "Issuer of the producers' certificates; otherwise ca.pem beside the genesis, if it exists"],
@@ -110,7 +115,11 @@ function parseEndpoints(text: string, validatorCount: number, random: Random): E
   if (text.includes("=")) return text.split(",").map(parseEndpoint);
   const { nodes } = JSON.parse(readFileSync(text, "utf8")) as { nodes: Endpoint[] };
   const selectRole = (role: string) => nodes.filter((node) => node.name.startsWith(`${role}-`));
-  return [...selectRole("producer"), ...random.drawSample(selectRole("validator"), validatorCount)];
+  return [
+    ...selectRole("producer"),
+    ...selectRole("replica"),
+    ...random.drawSample(selectRole("validator"), validatorCount),
+  ];
 }
 
 function readCredentials(options: Options<typeof RECORD_OPTIONS>): Credentials | undefined {
@@ -146,6 +155,7 @@ async function runRunCommand(args: string[]): Promise<boolean> {
     nodeCounts: {
       producer_count: options.getInteger("producers"),
       archive_count: options.getInteger("archives", 0),
+      replica_count: options.getInteger("replicas", 0),
       prover_count: options.getInteger("provers"),
       validator_count: options.getInteger("validators"),
     },
@@ -181,7 +191,7 @@ async function runRecordCommand(args: string[]): Promise<boolean> {
   const nodes = parseEndpoints(options.getString("nodes"), options.getInteger("validator-sample", 0), random);
   const settings = {
     ...getRecorderSettings(options),
-    nodes: nodes.map((node) => (node.name.startsWith("producer-") ? { ...node, credentials } : node)),
+    nodes: nodes.map((node) => (servesClients(node.name) ? { ...node, credentials } : node)),
     chain: readChain(options.getString("genesis")),
     walletSeed: readFileSync(options.getString("wallet-seed-file"), "utf8").trim(),
     governanceSeed: governanceKeyFile ? parseHex(readFileSync(governanceKeyFile, "utf8").trim()) : undefined,

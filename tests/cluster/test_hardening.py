@@ -8,7 +8,8 @@ from harness import BIN_DIRECTORY
 
 class HardeningTest(unittest.TestCase):
     def test_programs_are_hardened(self):
-        for name in ["proofledger", "proofledger-producer", "proofledger-prover", "proofledger-validator"]:
+        for name in ["proofledger", "proofledger-producer", "proofledger-prover", "proofledger-replica",
+                     "proofledger-validator"]:
             with self.subTest(name):
                 symbols = subprocess.check_output(["nm", "--dynamic", BIN_DIRECTORY / name], text=True)
                 self.assertIn("__stack_chk_fail@", symbols)

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(simulation STATIC ${sources})
 target_link_libraries(simulation PUBLIC
-  faults simulator test_support proofledger_bench proofledger_governance proofledger_producer proofledger_prover
+  faults simulator test_support proofledger_bench proofledger_governance proofledger_prover proofledger_replica
   proofledger_validator)
 
 # Object files precede archives on the link line, so these replace the signature schemes of src/foundations/crypto.
@@ -15,6 +15,7 @@ if(NOT "simulation" IN_LIST PROOFLEDGER_EXCLUDED_TESTS)
   add_dependencies(test_programs proofledger-simulate)
   add_test(NAME RandomScenarios.FixedSeeds COMMAND proofledger-simulate --seeds 1..24 --jobs 2)
   add_test(NAME RandomScenarios.FixedSeedsWithKeys COMMAND proofledger-simulate --keys --seeds 1..12 --jobs 2)
+  add_test(NAME RandomScenarios.FixedSeedsWithReplicas COMMAND proofledger-simulate --replicas --seeds 1..12 --jobs 2)
 endif()
 
 add_subdirectory(degradation)

@@ -26,10 +26,10 @@ AccountId get_statement_account(uint64_t request_id) {
 
 }  // namespace
 
-void AnswerChecker::start(SimulatedCluster& cluster) {
-  cluster.get_simulator().add_host({NodeRole::client, client_index}).start([&cluster](Runtime& runtime) {
-    return std::make_unique<AnswerChecker>(runtime, cluster);
-  });
+void AnswerChecker::start(SimulatedCluster& cluster, bool dials_replicas) {
+  cluster.get_simulator()
+      .add_host({NodeRole::client, client_index}, {.dials_replicas = dials_replicas})
+      .start([&cluster](Runtime& runtime) { return std::make_unique<AnswerChecker>(runtime, cluster); });
 }
 
 AnswerChecker::AnswerChecker(const Runtime& runtime, SimulatedCluster& cluster)

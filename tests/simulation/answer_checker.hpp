@@ -11,7 +11,7 @@ namespace proofledger {
 class AnswerChecker final : public TransportHandler {
  public:
   /// Adds a host that runs the checker for the life of `cluster`.
-  static void start(SimulatedCluster& cluster);
+  static void start(SimulatedCluster& cluster, bool dials_replicas = false);
 
   AnswerChecker(const Runtime& runtime, SimulatedCluster& cluster);
 

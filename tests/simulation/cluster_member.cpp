@@ -11,7 +11,6 @@ namespace {
 
 const std::filesystem::path data_directory = "/data";
 const std::filesystem::path block_directory = data_directory / "blocks";
-const std::filesystem::path genesis_accounts_path = "/genesis/accounts";
 
 }  // namespace
 
@@ -21,6 +20,16 @@ void scale_transaction_limits(ProducerSettings& settings, uint32_t scale) {
   settings.tail_memory_max_mib /= scale;
   settings.derived_tail_size_min /= scale;
   settings.block_size_max /= scale;
+}
+
+void write_genesis_accounts(SimulatedFileSystem& file_system, const Deployment& deployment) {
+  file_system.disarm_fault();
+  file_system.set_capacity(std::nullopt);
+  file_system.create_directories(simulated_genesis_accounts_path.parent_path());
+  const auto writer = SnapshotWriter::create(file_system, simulated_genesis_accounts_path,
+                                             {.height = 0, .account_count = deployment.chain.genesis.account_count});
+  writer->append_accounts(deployment.genesis_accounts);
+  writer->commit();
 }
 
 ClusterMember::ClusterMember(SimulatedHost& member_host, const Deployment& deployment,
@@ -153,7 +162,7 @@ Result<std::unique_ptr<Node>> ClusterMember::create_node(const Runtime& runtime)
   ProducerOptions options{.producer_index = id.index,
                           .key_seed = key_seed_,
                           .data_directory = data_directory,
-                          .genesis_accounts_path = genesis_accounts_path,
+                          .genesis_accounts_path = simulated_genesis_accounts_path,
                           .producer = settings.producer,
                           .consensus = settings.consensus,
                           .ingress = settings.ingress};
@@ -171,15 +180,7 @@ ValidatorOptions ClusterMember::make_validator_options() const {
 
 // The genesis is configuration, which the operator provides again after a disk fault.
 void ClusterMember::install_genesis_accounts() {
-  if (get_id().role != NodeRole::producer) return;
-  SimulatedFileSystem& file_system = host.get_file_system();
-  file_system.disarm_fault();
-  file_system.set_capacity(std::nullopt);
-  file_system.create_directories(genesis_accounts_path.parent_path());
-  const auto writer = SnapshotWriter::create(file_system, genesis_accounts_path,
-                                             {.height = 0, .account_count = deployment_.chain.genesis.account_count});
-  writer->append_accounts(deployment_.genesis_accounts);
-  writer->commit();
+  if (get_id().role == NodeRole::producer) write_genesis_accounts(host.get_file_system(), deployment_);
 }
 
 void ClusterMember::scan_durable_blocks() {

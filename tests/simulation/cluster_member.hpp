@@ -28,6 +28,11 @@ struct Deployment {
   EpochPlan plan{chain};
 };
 
+inline const std::filesystem::path simulated_genesis_accounts_path = "/genesis/accounts";
+
+/// Also ends the faults of `file_system`.
+void write_genesis_accounts(SimulatedFileSystem& file_system, const Deployment& deployment);
+
 /// The state of a node's data directory. A default value is an empty disk.
 struct DiskBackup {
   DiskImage image;

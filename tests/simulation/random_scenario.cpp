@@ -1,4 +1,5 @@
 #include "simulation/random_scenario.hpp"
+#include "simulation/simulated_replica.hpp"
 
 #include "simulation/answer_checker.hpp"
 #include "simulation/copy_checks.hpp"
@@ -158,7 +159,12 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   if (parts.forces_sites || seed % 7 == 2) options.wide_area = draw_wide_area_settings(random);
   SimulatedCluster cluster(options);
   if (random.draw_chance(30)) draw_validator_latencies(cluster, random);
-  if (parts.has_answer_checker) AnswerChecker::start(cluster);
+  std::deque<SimulatedReplica> replicas;
+  if (parts.has_replicas) {
+    for (const uint32_t index : {0, 1}) replicas.emplace_back(cluster, index);
+    cluster.get_simulator().find_hosts({NodeRole::client, 1}).front()->settings.dials_replicas = true;
+  }
+  if (parts.has_answer_checker) AnswerChecker::start(cluster, parts.has_replicas);
   FaultInjector injector(cluster, random.draw_uint64());
   cluster.start_load({.transactions_per_second = draw_choice(random, {2, 20, 50, 150}),
                       .hot_sender_percent = draw_choice(random, {0, 50, 100}),
@@ -172,9 +178,11 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   for (; cluster.get_simulator().get_time() < end_time; ++fault_count) {
     if (random.draw_chance(change_percent)) injector.change_membership();
     injector.inject_fault();
+    if (parts.has_replicas) replicas[random.draw_index(replicas.size())].inject_fault(random);
     cluster.run_for(random.draw_duration({0s, fault_interval_max}));
   }
   injector.stop_faults();
+  for (SimulatedReplica& replica : replicas) replica.stop_faults();
   recover_from_unused_records(cluster);
   cancel_refused_removal(cluster);
   const Height final_height = cluster.get_finalized_height();
@@ -189,6 +197,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
     cluster.finish();
   }
   wait_for_complete_headers(cluster);
+  for (SimulatedReplica& replica : replicas) replica.wait_until_current();
   return {.trace_hash = cluster.get_simulator().get_trace_hash(),
           .event_count = cluster.get_simulator().get_event_count(),
           .fault_count = fault_count,

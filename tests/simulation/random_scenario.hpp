@@ -27,6 +27,7 @@ struct ScenarioParts {
   bool has_keys = false;
   /// Otherwise only some seeds have distant sites.
   bool forces_sites = false;
+  bool has_replicas = false;
 };
 
 /// Draws a topology, settings, a workload, membership changes and faults from `seed`, runs them, stops the faults and

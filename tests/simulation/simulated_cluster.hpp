@@ -86,6 +86,7 @@ class SimulatedCluster {
   Simulator& get_simulator() { return simulator_; }
   SimulatedNetwork& get_network() { return simulator_.get_network(); }
   const ChainContext& get_chain() const { return chain_.get_context(); }
+  const Deployment& get_deployment() const { return deployment_; }
   const NodeSettings& get_settings() const { return deployment_.settings; }
   Workload& get_workload() { return workload_; }
   const ClusterChecker& get_checker() const { return checker_; }

@@ -35,6 +35,8 @@ struct HostSettings {
   Duration home_round_trip{};
   /// If set, a process that starts later uses the returned transport, which wraps that of the given runtime.
   std::function<std::unique_ptr<Transport>(Runtime&)> decorate_transport;
+  /// A dial of a producer reaches the replica with its index instead.
+  bool dials_replicas = false;
 };
 
 /// A machine with a disk that runs at most one process at a time. Hosts with equal NodeId are twins.

@@ -177,7 +177,7 @@ void SimulatedTransport::complete_handshake(NodeId peer, SimulatedHost& target) 
   }
   dialer.backoff = redial_backoff.minimum;
   NodeId own_id = host_.get_id();
-  if (own_id.role == NodeRole::client || peer == bootstrap_peer)
+  if (!is_member_role(own_id.role) || peer == bootstrap_peer)
     own_id = {NodeRole::client, network_.next_client_index_++};
   const SocketPointer local = open_socket(peer, target);
   const SocketPointer remote = target.get_transport()->open_socket(own_id, host_);
@@ -187,14 +187,15 @@ void SimulatedTransport::complete_handshake(NodeId peer, SimulatedHost& target) 
 
 // Every producer host stands for a configured bootstrap endpoint.
 HostList SimulatedTransport::find_targets(NodeId peer) const {
-  HostList targets = peer == bootstrap_peer ? simulator_.get_hosts() : simulator_.find_hosts(peer);
+  const NodeId target_id{host_.settings.dials_replicas ? NodeRole::replica : peer.role, peer.index};
+  HostList targets = peer == bootstrap_peer ? simulator_.get_hosts() : simulator_.find_hosts(target_id);
   std::erase_if(targets, [&](const SimulatedHost* target) { return !can_link(peer, *target); });
   return targets;
 }
 
 bool SimulatedTransport::is_known(const SimulatedHost& peer_host) const {
   const NodeId peer = peer_host.get_id();
-  if (!chain_ || peer.role == NodeRole::client) return true;
+  if (!chain_ || !is_member_role(peer.role)) return true;
   const std::optional<PublicKey>& key = peer_host.settings.identity_key;
   return chain_->is_member(peer) && (!key || chain_->get_identity_key(peer) == *key);
 }

@@ -1,6 +1,6 @@
 // Checks of answers against what was final in real time, and against everything that happened later.
 import type { TransactionResponse } from "../format/api.js";
-import { isOccupied } from "../format/membership.js";
+import { isOccupied, servesClients } from "../format/membership.js";
 import type { Exchange } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import { describeOutcome, type Observations } from "./observations.js";
@@ -39,7 +39,7 @@ function listStateAnswers(observations: Observations): { exchange: Exchange; hei
   // A receipt is true at any later time.
   const claims = observations.claims.filter(
     ({ isLatest, exchange }) =>
-      isLatest && exchange.node.startsWith("producer-") && !(exchange.body as TransactionResponse).receipt,
+      isLatest && servesClients(exchange.node) && !(exchange.body as TransactionResponse).receipt,
   );
   return [...claims, ...refusals, ...listUnknownAccountAnswers(observations)];
 }

@@ -1,3 +1,4 @@
+import { isReplica } from "../format/membership.js";
 import { existsSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import type { Fault, WriteEvent } from "../history.js";
@@ -259,7 +260,7 @@ export class FaultInjector {
     const losesData = ({ action }: TargetedFault) =>
       isDiskDamage(action) || action === "restore-backup" || action === "replace";
     const damagedNames = faults.filter(losesData).flatMap((fault) => fault.names);
-    const holder = this.client.holders.find(({ name }) => damagedNames.includes(name));
+    const holder = this.client.holders.find(({ name }) => damagedNames.includes(name) && !isReplica(name));
     if (holder === undefined) return undefined;
     const client = new BlockClient(this.client, holder);
     const heights = createRange(this.finalizedHeight).map((index) => index + 1);

@@ -30,6 +30,8 @@ export type Target =
   | "all-producers"
   | "all-followers"
   | "all-holders"
+  | "replica"
+  | "all-replicas"
   | "prover"
   | "all-provers"
   | "governance"
@@ -95,6 +97,10 @@ const BOUNDARY_FAULTS = [
   ...combine(STOPS, ["leader", "leader", "leader", "relays", "validator-third"]),
   ...combine(["kill"], ["all-nodes"]),
 ];
+const REPLICA_FAULTS = [
+  ...combine([...STOPS, "terminate"], ["replica", "all-replicas"]),
+  ...combine(DISK_DAMAGES, ["replica"]),
+];
 const ALL_FAULTS = [...PRODUCER_FAULTS, ...VALIDATOR_FAULTS, ...OTHER_FAULTS, ...MEMBERSHIP_FAULTS];
 
 export function formatFault({ action, target }: PlannedFault): string {
@@ -106,8 +112,9 @@ export function needsGovernanceRecovery(fault: PlannedFault): boolean {
 }
 
 function parseFault(name: string): PlannedFault {
-  const fault = ALL_FAULTS.find((candidate) => formatFault(candidate) === name);
-  if (!fault) throw new UsageError(`unknown fault ${name}; expected one of ${ALL_FAULTS.map(formatFault).join(", ")}`);
+  const faults = [...ALL_FAULTS, ...REPLICA_FAULTS];
+  const fault = faults.find((candidate) => formatFault(candidate) === name);
+  if (!fault) throw new UsageError(`unknown fault ${name}; expected one of ${faults.map(formatFault).join(", ")}`);
   return fault;
 }
 
@@ -122,8 +129,9 @@ export function parseEpisodes(text: string): PlannedFault[][] {
 }
 
 /** Every fault occurs once, and some also get a simultaneous fault of the other role. */
-function drawRound(random: Random): PlannedFault[][] {
-  return random.drawSample(ALL_FAULTS, ALL_FAULTS.length).map((fault) => {
+function drawRound(random: Random, hasReplicas: boolean): PlannedFault[][] {
+  const faults = hasReplicas ? [...ALL_FAULTS, ...REPLICA_FAULTS] : ALL_FAULTS;
+  return random.drawSample(faults, faults.length).map((fault) => {
     if (MEMBERSHIP_FAULTS.includes(fault))
       return random.drawBoolean(30) ? [fault] : [fault, random.drawElement(BOUNDARY_FAULTS)];
     if (OTHER_FAULTS.includes(fault) || random.drawBoolean(50)) return [fault];
@@ -132,9 +140,13 @@ function drawRound(random: Random): PlannedFault[][] {
 }
 
 /** Yields `fixedEpisodes` once if they are given, and otherwise random episodes without end. */
-export function* generateEpisodes(random: Random, fixedEpisodes?: PlannedFault[][]): Generator<Episode> {
+export function* generateEpisodes(
+  random: Random,
+  fixedEpisodes?: PlannedFault[][],
+  hasReplicas = false,
+): Generator<Episode> {
   do {
-    for (const faults of fixedEpisodes ?? drawRound(random)) {
+    for (const faults of fixedEpisodes ?? drawRound(random, hasReplicas)) {
       // A pause of 7 s outlasts the timeout of idle connections.
       yield { faults, durationMs: random.drawElement([1500, 2500, 2500, 4000, 7000]) };
     }

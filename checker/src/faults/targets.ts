@@ -38,6 +38,10 @@ export function selectNodes(
       return holders;
     case "all-producers":
       return producers;
+    case "replica":
+      return [random.drawElement(listNames("replica"))];
+    case "all-replicas":
+      return listNames("replica");
     case "prover":
       return [random.drawElement(listNames("prover"))];
     case "all-provers":

@@ -26,6 +26,15 @@ export function isOccupied(member: Member | undefined): boolean {
   return member !== undefined && getMemberKey(member) !== ZERO_HASH;
 }
 
+export function isReplica(name: string): boolean {
+  return name.startsWith("replica-");
+}
+
+/** Returns whether the node with `name` has the client API. */
+export function servesClients(name: string): boolean {
+  return name.startsWith("producer-") || isReplica(name);
+}
+
 /** Returns the index in a node name such as producer-2. */
 export function parseNodeIndex(name: string): number {
   return Number(name.split("-")[1]);

@@ -1,7 +1,7 @@
 import type { BatchResponse, Handover, Membership, NodeStatus, OutcomeEntry } from "../format/api.js";
 import type { FinalRegistryProof, Receipt, Registry, Transaction, TransactionResponse } from "../format/api.js";
 import type { Chain } from "../format/chain.js";
-import { applyDelta, isOccupied, parseNodeIndex } from "../format/membership.js";
+import { applyDelta, isOccupied, isReplica, parseNodeIndex, servesClients } from "../format/membership.js";
 import { createInitialRegistry, getGeneration } from "../format/registry.js";
 import type { KeyPair, UnsignedTransaction } from "../format/transaction.js";
 import {
@@ -49,6 +49,7 @@ function selectTransferFields(transaction: Transaction | undefined) {
 
 /** Sends requests and records them. What it remembers is unverified, and only steers the workload. */
 export class RecordingClient {
+  /** The nodes with the client API, so replicas too. */
   holders: Endpoint[];
   readonly transactions: Transaction[] = [];
   /** By use key. */
@@ -75,13 +76,14 @@ export class RecordingClient {
   ) {
     this.membership = chain.genesis.membership;
     this.registry = createInitialRegistry(chain.genesis);
-    this.holders = nodes.filter((node) => node.name.startsWith("producer-"));
+    this.holders = nodes.filter((node) => servesClients(node.name));
   }
 
   /** Stops sending requests to the nodes whose slots are vacant. */
   dropRemovedNodes(): void {
     const { producers, validators } = this.membership;
     const isMember = (node: Endpoint) =>
+      isReplica(node.name) ||
       isOccupied((this.holders.includes(node) ? producers : validators)[parseNodeIndex(node.name)]);
     this.nodes = this.nodes.filter(isMember);
     this.holders = this.holders.filter(isMember);

@@ -3,6 +3,7 @@ import { createHash } from "node:crypto";
 import type { AccountReport, OutcomePage, Transaction, TransactionResponse } from "../format/api.js";
 import { type BlockSummary, summarizeBlockData } from "../format/block-data.js";
 import { formatUseKey } from "../format/transaction.js";
+import { isReplica } from "../format/membership.js";
 import { isConclusive, type Request } from "../history.js";
 import { createRange, groupBy, visitConcurrently } from "../support/collections.js";
 import type { HttpResponse } from "../support/http.js";
@@ -72,7 +73,9 @@ export class Sweep {
     const blockHeights = [
       ...new Set([...client.handoverHeights, ...this.random.drawSample(heights, this.settings.blockCountMax)]),
     ];
-    await Promise.all(client.holders.map((holder) => this.readBlocks(holder, blockHeights)));
+    await Promise.all(
+      client.holders.filter(({ name }) => !isReplica(name)).map((holder) => this.readBlocks(holder, blockHeights)),
+    );
     const headerCount = Math.ceil(HEADER_REQUEST_COUNT_MAX / client.nodes.length);
     await visitConcurrently(client.nodes, CONCURRENCY, (node) => {
       const sample = node === client.holders[0] ? blockHeights : this.random.drawSample(heights, headerCount);

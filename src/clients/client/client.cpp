@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <future>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "api/bulk_lookup.hpp"
@@ -39,10 +40,41 @@ Result<std::map<uint32_t, std::string>> select_producers(const ChainContext& cha
   return addresses;
 }
 
+/// Returns the chain from which the transport takes its peers' keys and addresses.
+std::shared_ptr<const ChainContext> make_peer_directory(std::shared_ptr<const ChainContext> chain,
+                                                        std::span<const ReplicaEndpoint> replicas) {
+  if (replicas.empty()) return chain;
+  auto directory = std::make_shared<ChainContext>(*chain);
+  std::vector<ProducerMember>& peers = directory->membership.producers;
+  peers.clear();
+  for (const auto& [key, address] : replicas) {
+    peers.push_back({.identity_key = key, .failure_domain = static_cast<uint32_t>(peers.size()), .address = address});
+  }
+  return directory;
+}
+
+Status check_replicas(const ClientOptions& options) {
+  if (options.replicas.empty()) return {};
+  if (options.replicas.size() > replica_count_max || !options.producer_addresses.empty() ||
+      !options.settings.producer_indexes.empty()) {
+    return make_error("producer_unknown", "the options name {} replicas, expected at most {}, and no producer",
+                      options.replicas.size(), replica_count_max);
+  }
+  // Two answers of one replica would confirm each other.
+  std::set<PublicKey> keys;
+  for (const ReplicaEndpoint& replica : options.replicas) {
+    if (!keys.insert(replica.key).second) {
+      return make_error("producer_unknown", "the replica at {} has the key of another one", replica.address);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 struct Client::State {
   std::shared_ptr<const ChainContext> chain;
+  std::shared_ptr<const ChainContext> peer_directory;
   ClientSettings settings;
   /// For error messages.
   std::vector<std::string> addresses;
@@ -97,11 +129,15 @@ struct Client::State {
 
 Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContext> chain,
                                                const ClientOptions& options) {
-  const auto producers = select_producers(*chain, options);
+  PROOFLEDGER_RETURN_IF_ERROR(check_replicas(options));
+  auto peer_directory = make_peer_directory(chain, options.replicas);
+  const auto producers = select_producers(*peer_directory, options);
   PROOFLEDGER_RETURN_IF_ERROR(producers);
   auto state = std::make_unique<State>();
   state->chain = std::move(chain);
+  state->peer_directory = std::move(peer_directory);
   state->settings = options.settings;
+  state->settings.replica_count = static_cast<uint32_t>(options.replicas.size());
   for (const auto& [index, address] : *producers) state->addresses.push_back(address);
 
   HostOptions host_options{
@@ -118,7 +154,8 @@ Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContex
   host_options.on_peer_error = [&core = state->core](NodeId peer, const Error& error) {
     core->handle_peer_error(peer, error);
   };
-  auto host = Host::create(*state->chain, host_options);
+  host_options.has_fixed_peers = !options.replicas.empty();
+  auto host = Host::create(*state->peer_directory, host_options);
   PROOFLEDGER_RETURN_IF_ERROR(host);
   state->host = std::move(*host);
 

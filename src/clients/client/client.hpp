@@ -12,6 +12,13 @@
 
 namespace proofledger {
 
+struct ReplicaEndpoint {
+  /// That of the replica's key file. The token goes only to a peer that has proved it.
+  PublicKey key;
+  /// "host:port"
+  std::string address;
+};
+
 struct ClientOptions {
   /// "host:port" by producer index, instead of the addresses in the membership. A producer whose entry is empty or
   /// missing is not used, except for an archive when the others have pruned what is requested.
@@ -23,6 +30,8 @@ struct ClientOptions {
   std::vector<std::string> bootstrap_addresses;
   /// For benchmarks: emulates the distances from the site of settings.preferred_failure_domain, or else from site 0.
   SiteProfile site_profile = SiteProfile::none;
+  /// If there are any, the client connects only to these, and a `producer_index` is an index in this list.
+  std::vector<ReplicaEndpoint> replicas;
 };
 
 /// What a signer of format 2 needs from a final block.

@@ -21,6 +21,7 @@ ProducerPool::ProducerPool(Runtime runtime, const ChainContext& chain, const Cli
 }
 
 void ProducerPool::set_membership(const ChainContext& chain) {
+  if (settings_.replica_count != 0) return connect_replicas();
   const std::vector<uint32_t>& selection = settings_.producer_indexes;
   indexes_.clear();
   preferred_indexes_.clear();
@@ -41,6 +42,15 @@ void ProducerPool::set_membership(const ChainContext& chain) {
     if (member.failure_domain == settings_.preferred_failure_domain) preferred_indexes_.push_back(index);
   }
   PROOFLEDGER_ASSERT(!indexes_.empty(), "producer_indexes has no index below {}", producer_count_max);
+}
+
+// A replica has all history, and its failure domain is unknown.
+void ProducerPool::connect_replicas() {
+  for (auto index = static_cast<uint32_t>(indexes_.size()); index < settings_.replica_count; ++index) {
+    indexes_.push_back(index);
+    producers_[index].failure_domain = index;
+    runtime_.transport.connect(make_producer_id(index));
+  }
 }
 
 void ProducerPool::dial_all_archives() {

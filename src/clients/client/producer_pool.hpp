@@ -80,6 +80,7 @@ class ProducerPool {
   };
 
   TimePoint get_time() const { return runtime_.scheduler.get_time(); }
+  void connect_replicas();
   void send_poll(uint32_t index);
   /// Returns the sorted values of `height` that ready, responsive producers reported.
   std::vector<Height> list_heights(Height StatusAnswer::* height) const;

@@ -17,6 +17,8 @@ struct ClientSettings {
   /// The producers and archives to connect to. Empty selects all of the membership. Any archive may be asked for pruned
   /// data.
   std::vector<uint32_t> producer_indexes;
+  /// If not 0, the peers with a lower index are replicas, and the client uses no producer. Client::create() sets it.
+  uint32_t replica_count = 0;
   /// While at least half of the producers in this failure domain are healthy, only those are used.
   std::optional<uint32_t> preferred_failure_domain;
   /// Upper bound on submissions without a result, and so on memory: each takes about 350 bytes.

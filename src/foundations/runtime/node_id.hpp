@@ -6,12 +6,21 @@
 
 namespace proofledger {
 
-/// An archive has the role `producer`.
-enum class NodeRole : uint8_t { producer, prover, validator, client, bootstrap };
+/// An archive has the role `producer`. The roles before `replica` are those of members. A holder sees a replica as a
+/// client, and a client sees it as a producer.
+enum class NodeRole : uint8_t { producer, prover, validator, replica, client, bootstrap };
 constexpr NodeRole get_last_enumerator(NodeRole) {
   return NodeRole::bootstrap;
 }
 inline constexpr size_t node_role_count = static_cast<size_t>(get_last_enumerator(NodeRole{})) + 1;
+
+constexpr bool is_member_role(NodeRole role) {
+  return role < NodeRole::replica;
+}
+/// Returns true for the roles that have the ledger, and serve clients.
+constexpr bool serves_clients(NodeRole role) {
+  return role == NodeRole::producer || role == NodeRole::replica;
+}
 
 /// A member's index in the membership list of its role. For a client, the index of its connection, never reused.
 struct NodeId {
@@ -30,6 +39,9 @@ constexpr NodeId make_prover_id(uint32_t index) {
 constexpr NodeId make_validator_id(uint32_t index) {
   return {NodeRole::validator, index};
 }
+
+/// The most replicas that one holder serves.
+inline constexpr uint32_t replica_count_max = 64;
 
 /// The index of a node that waits for its admission.
 inline constexpr uint32_t unadmitted_index = UINT32_MAX;

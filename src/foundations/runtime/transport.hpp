@@ -26,9 +26,11 @@ enum class Channel : uint8_t {
   snapshot,
   /// Hand-overs and epoch statuses, between any two peers. They are ordered with the messages of `consensus`.
   membership,
+  /// Blocks and their release, between a holder and a replica.
+  replication,
 };
 constexpr Channel get_last_enumerator(Channel) {
-  return Channel::membership;
+  return Channel::replication;
 }
 
 /// Largest message on any channel. Validators and clients may send less; see docs/internals/network.md.

@@ -229,6 +229,15 @@ void ReceiptDelivery::refuse_all_subscriptions() {
   pending_keys_.clear();
 }
 
+void ReceiptDelivery::refuse_subscriptions(const SubmittedTransaction& transaction, RefusalReason reason) {
+  table_.remove_subscriptions(transaction.key, [&](const Subscription& subscription) {
+    if (subscription.transaction_hash != transaction.hash) return false;
+    sessions_.send_refusal(subscription.client, transaction, reason);
+    return true;
+  });
+  if (!has_subscription(transaction.key)) pending_keys_.erase(transaction.key);
+}
+
 void ReceiptDelivery::expire_next_shard() {
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   NonceStateReader nonces(dependencies_.host.get_executor());

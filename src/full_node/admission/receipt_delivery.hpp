@@ -39,6 +39,8 @@ class ReceiptDelivery {
   void handle_pending_block(const ExecutedBlock& executed);
   void handle_rollback();
   void refuse_all_subscriptions();
+  void refuse_subscriptions(const SubmittedTransaction& transaction, RefusalReason reason);
+  bool has_subscription(const TransactionKey& key) { return !table_.find_subscriptions(key).empty(); }
   /// Returns the submissions that the caller must refuse.
   std::vector<SkippedSubmission> handle_final_block(const CommittedBlockPtr& committed);
 

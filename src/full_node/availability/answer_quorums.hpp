@@ -17,4 +17,7 @@ struct AnswerQuorums {
 
 AnswerQuorums compute_answer_quorums(const Membership& membership);
 
+/// Returns the slots whose holder has changed, so that what the previous one has reported counts in no quorum.
+std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Membership& next);
+
 }  // namespace proofledger

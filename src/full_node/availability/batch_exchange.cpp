@@ -1,5 +1,6 @@
 #include "availability/batch_exchange.hpp"
 
+#include "availability/block_response.hpp"
 #include "base/overloaded.hpp"
 #include "ledger/unprovable_transactions.hpp"
 
@@ -175,17 +176,9 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
     };
   };
   const auto check_block_response = [&](BlockResponse& response) -> Continuation {
-    PROOFLEDGER_RETURN_IF_ERROR(validate_manifest(response.manifest));
-    if (response.batches.size() > response.manifest.batch_hashes.size()) {
-      return make_error("block_data_mismatch", "response has {} batches, but its manifest lists {}",
-                        response.batches.size(), response.manifest.batch_hashes.size());
-    }
-    std::vector<BatchPtr> batches;
-    batches.reserve(response.batches.size());
-    for (Batch& batch : response.batches) batches.push_back(hash_batch(std::move(batch)));
-    return [this, manifest = std::move(response.manifest), batches = std::move(batches)] {
-      on_block_response_(manifest, batches);
-    };
+    auto hashed = hash_block_response(std::move(response));
+    PROOFLEDGER_RETURN_IF_ERROR(hashed);
+    return [this, block = std::move(*hashed)] { on_block_response_(block.manifest, block.batches); };
   };
   const auto check_evidence = [&](InvalidBatchEvidence& evidence) -> Continuation {
     const std::span<const Transaction> transactions = evidence.batch.transactions;

@@ -55,11 +55,12 @@ void BlockServer::handle_block_request(uint32_t sender_index, BlockRequest reque
     return;
   }
   const BlockTree::Entry* entry = tree_.find_entry(request.block);
+  const OrderedBlockPtr cached = entry != nullptr ? entry->data : find_cached_block_(request.block);
   const Height height = request.block.height;
   ++request_counts_[sender_index];
   run_job(
       queue_,
-      [this, request = std::move(request), cached = entry != nullptr ? entry->data : nullptr]() -> SharedBytes {
+      [this, request = std::move(request), cached]() -> SharedBytes {
         const OrderedBlockPtr block = cached ? cached : store_.read_block(request.block).value_or(nullptr);
         return block ? encode_response(*block, request.batch_indexes) : nullptr;
       },

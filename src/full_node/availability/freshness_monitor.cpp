@@ -9,19 +9,28 @@ namespace {
 
 /// Bounds the rate of the probes that clients cause. The requests of one interval share a probe.
 constexpr Duration probe_interval_min = 2ms;
+/// Every holder answers the probes of all replicas.
+constexpr Duration replica_probe_interval_min = 5ms;
 
 }  // namespace
 
 FreshnessMonitor::FreshnessMonitor(const HolderContext& context, const HeaderStore& header_store,
                                    const CustodyTracker& custody, const ReleaseTracker& releases)
-    : context_(context), header_store_(header_store), custody_(custody), releases_(releases) {
+    : FreshnessMonitor(context, header_store) {
+  custody_ = &custody;
+  releases_ = &releases;
+}
+
+FreshnessMonitor::FreshnessMonitor(const HolderContext& context, const HeaderStore& header_store)
+    : context_(context), header_store_(header_store) {
   context.runtime.scheduler.schedule_periodic(holder_status_interval, [this] { send_probe(); });
 }
 
 void FreshnessMonitor::request_confirmation(ConfirmationHandler on_done) {
   next_handlers_.push_back(std::move(on_done));
   if (next_handlers_.size() > 1) return;
-  const Duration delay = std::max<Duration>(last_send_time_ + probe_interval_min - context_.get_time(), 0s);
+  const Duration interval = context_.is_member() ? probe_interval_min : replica_probe_interval_min;
+  const Duration delay = std::max<Duration>(last_send_time_ + interval - context_.get_time(), 0s);
   context_.runtime.scheduler.schedule(delay, [this, probe_id = next_probe_id_] {
     if (probe_id == next_probe_id_) send_probe();
   });
@@ -43,8 +52,10 @@ void FreshnessMonitor::send_probe() {
       OpenProbe{.id = next_probe_id_++, .send_time = last_send_time_, .handlers = std::exchange(next_handlers_, {})});
   const HeightProbe message{probe.id, challenges_.start_round(probe.id)};
   context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(message));
-  const HeightReport& report = probe.reports[context_.self_index] = make_report(message);
-  if (report.signed_head) challenges_.add_head(probe.id, *report.signed_head);
+  if (context_.is_member()) {
+    const HeightReport& report = probe.reports[context_.self_index] = make_report(message);
+    if (report.signed_head) challenges_.add_head(probe.id, *report.signed_head);
+  }
   challenges_.update_rounds(heights_.finalized);
   while (probes_.front().send_time + freshness_timeout <= last_send_time_) close_oldest_probe(/*is_confirmed=*/false);
   close_deferred_probes();
@@ -68,10 +79,10 @@ void FreshnessMonitor::start_epoch(std::span<const uint32_t> replaced_indexes) {
 }
 
 HeightReport FreshnessMonitor::make_report(const HeightProbe& probe) const {
-  const std::span<const Height> granted_heights = releases_.get_granted_heights();
+  const std::span<const Height> granted_heights = releases_->get_granted_heights();
   return {.probe_id = probe.id,
           .final_height = heights_.known_final.value_or(UINT64_MAX),
-          .change_height = custody_.get_change_height(),
+          .change_height = custody_->get_change_height(),
           .granted_heights = {granted_heights.begin(), granted_heights.end()},
           .signed_head = probe.challenge_root ? sign_head(*probe.challenge_root) : std::nullopt};
 }
@@ -80,7 +91,7 @@ HeightReport FreshnessMonitor::make_report(const HeightProbe& probe) const {
 std::optional<SignedHead> FreshnessMonitor::sign_head(const Hash& challenge_root) const {
   const BlockHeader header = header_store_.get_last_header();
   if (header.height < heights_.signed_min.value_or(UINT64_MAX)) return std::nullopt;
-  SignedHead head{context_.self_index, header.height, custody_.get_change_height()};
+  SignedHead head{context_.self_index, header.height, custody_->get_change_height()};
   head.signature =
       context_.key.sign(hash_head_claim(context_.chain->chain_id, challenge_root, head, hash_header(header)).bytes);
   return head;
@@ -115,7 +126,7 @@ std::vector<uint32_t> FreshnessMonitor::list_reached_holders(const OpenProbe& pr
       indexes.push_back(index);
     }
   }
-  if (!std::ranges::binary_search(indexes, context_.self_index)) return {};
+  if (context_.is_member() && !std::ranges::binary_search(indexes, context_.self_index)) return {};
   return indexes;
 }
 

@@ -29,6 +29,8 @@ class FreshnessMonitor {
 
   FreshnessMonitor(const HolderContext& context, const HeaderStore& header_store, const CustodyTracker& custody,
                    const ReleaseTracker& releases);
+  /// For a node that is no holder. It makes no report, and needs neither `known_final` nor `signed_min`.
+  FreshnessMonitor(const HolderContext& context, const HeaderStore& header_store);
 
   /// Returns true if this holder kept up with the others during the last freshness_timeout. That is a health signal;
   /// a read needs request_confirmation().
@@ -41,6 +43,7 @@ class FreshnessMonitor {
   void set_heights(const Heights& heights);
   /// `replaced_indexes` are the slots whose holder has changed.
   void start_epoch(std::span<const uint32_t> replaced_indexes);
+  HeightReport make_report(const HeightProbe& probe) const;
   void handle_probe(uint32_t sender_index, const HeightProbe& probe) const;
   Status handle_report(uint32_t sender_index, HeightReport report);
 
@@ -48,7 +51,7 @@ class FreshnessMonitor {
   struct OpenProbe {
     uint64_t id = 0;
     TimePoint send_time;
-    /// By holder index. Includes this holder's own.
+    /// By holder index. Includes a holder's own.
     std::map<uint32_t, HeightReport> reports;
     std::vector<ConfirmationHandler> handlers;
     /// The first `finalizable` height for which the reports confirm the probe.
@@ -63,7 +66,6 @@ class FreshnessMonitor {
   };
 
   void send_probe();
-  HeightReport make_report(const HeightProbe& probe) const;
   std::optional<SignedHead> sign_head(const Hash& challenge_root) const;
   /// Returns the holders, in ascending order, whose reported final height is at most `height`. Returns none unless
   /// that holds for this one, and for the base of its epoch.
@@ -79,8 +81,9 @@ class FreshnessMonitor {
 
   const HolderContext& context_;
   const HeaderStore& header_store_;
-  const CustodyTracker& custody_;
-  const ReleaseTracker& releases_;
+  // Both are null unless the node is a holder.
+  const CustodyTracker* custody_ = nullptr;
+  const ReleaseTracker* releases_ = nullptr;
   ChallengeRounds challenges_{context_, header_store_};
   Heights heights_;
   /// With consecutive ids.

@@ -49,4 +49,12 @@ void BlockResponse::decode_from(Reader& reader) {
   while (batches.size() < batch_count && !reader.has_failed()) batches.push_back(read_packed_batch(reader));
 }
 
+Status validate_holder_status(const HolderStatus& status) {
+  if (status.history.stored_ranges.size() > stored_range_count_max) {
+    return make_error("status_invalid", "holder status has {} stored ranges, expected at most {}",
+                      status.history.stored_ranges.size(), stored_range_count_max);
+  }
+  return {};
+}
+
 }  // namespace proofledger

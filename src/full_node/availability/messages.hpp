@@ -87,6 +87,8 @@ struct HolderStatus {
   std::vector<uint64_t> echoed_times_ms;
 };
 
+Status validate_holder_status(const HolderStatus& status);
+
 /// The leader of `view` makes this block its head.
 struct BlockOrder {
   View view = 0;

@@ -11,6 +11,9 @@ inline constexpr Duration holder_status_interval = 100ms;
 /// The copies that every final block must have.
 inline constexpr uint32_t block_copy_count_min = 3;
 
+/// The `self_index` of a node that has no slot among the holders.
+inline constexpr uint32_t non_member_index = producer_count_max;
+
 /// Returns true for the kinds that all holders send at the same rate.
 inline bool is_routine_message(const OrderingMessage& message) {
   return std::holds_alternative<HolderStatus>(message) || std::holds_alternative<AttestationList>(message) ||
@@ -21,7 +24,7 @@ inline bool is_routine_message(const OrderingMessage& message) {
 class PeerTable {
  public:
   PeerTable(const Runtime& runtime, uint32_t holder_count, uint32_t self_index)
-      : runtime_(runtime), self_index_(self_index), holder_count_(holder_count), peers_(producer_count_max) {}
+      : runtime_(runtime), self_index_(self_index), holder_count_(holder_count), peers_(non_member_index + 1) {}
 
   void set_connected(uint32_t index, bool is_connected);
   /// Also records this holder's own status.
@@ -87,6 +90,7 @@ struct HolderContext {
   Callback request_update;
 
   TimePoint get_time() const { return runtime.scheduler.get_time(); }
+  bool is_member() const { return self_index != non_member_index; }
   Epoch get_epoch() const { return chain->membership.epoch; }
 };
 

@@ -293,6 +293,14 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
                      format_names(names)),
          names});
   }
+  if (const std::vector<std::string> names = list_nodes_with(reports, "replica_refusing", 1); !names.empty()) {
+    diagnosis.findings.push_back(
+        {"replicas_unready",
+         fmt::format("Replicas refuse clients: {}. They are catching up, reach too few holders, or lack a valid "
+                     "holder_token_file. Compare lag_blocks and agreeing_source_count in their status.",
+                     format_names(names)),
+         names});
+  }
   for (Finding& finding : list_member_findings(reports)) diagnosis.findings.push_back(std::move(finding));
   if (auto finding = find_expiring_certificates(reports)) diagnosis.findings.push_back(std::move(*finding));
   if (const NodeReport* producer = find_reference_producer(reports)) {

@@ -58,8 +58,10 @@ class ClientServiceImplementation final : public ClientService {
     gate_.set_policy_source(std::move(get_policy));
   }
   Result<GrantPtr> authenticate(const HttpRequest& request) override { return gate_.authenticate_http(request); }
-  bool is_authenticated(NodeId client) override {
-    return sessions_.is_open(client) && sessions_.get_identity(client).grant.has_value();
+  bool is_authenticated(NodeId client) override { return find_grant(client).has_value(); }
+  Result<GrantPtr> find_grant(NodeId client) override {
+    if (!sessions_.is_open(client)) return make_error("session_closed", "{} has no session", format_node_id(client));
+    return sessions_.get_identity(client).grant;
   }
 
   NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) override {
@@ -136,6 +138,10 @@ class ClientServiceImplementation final : public ClientService {
     return delivery_.has_unsent_receipts() || admission_.has_waiting_transactions();
   }
   void refuse_open_submissions() override { delivery_.refuse_all_subscriptions(); }
+  bool is_awaited(const TransactionKey& key) override { return delivery_.has_subscription(key); }
+  void refuse_submission(const TransactionKey& key, const Hash& hash, RefusalReason reason) override {
+    delivery_.refuse_subscriptions({key, hash}, reason);
+  }
 
   void add_status(NodeStatus& status) const override {
     status.numbers["indexed_height"] = outcome_index_.get_indexed_height();

@@ -4,17 +4,6 @@
 #include "availability/certified_forks.hpp"
 
 namespace proofledger {
-namespace {
-
-std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Membership& next) {
-  std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < std::min(previous.producers.size(), next.producers.size()); ++index) {
-    if (previous.producers[index].identity_key != next.producers[index].identity_key) indexes.push_back(index);
-  }
-  return indexes;
-}
-
-}  // namespace
 
 Holder::Holder(const HolderContext& context, Replica& replica) : context_(context), replica_(replica) {}
 

@@ -18,18 +18,22 @@ struct ProducerOptions {
   IngressSettings ingress;
 };
 
+/// A node that has the ledger and serves clients.
+class LedgerNode : public Node {
+ public:
+  virtual const HeaderStore& get_header_store() const = 0;
+  virtual const EpochSource& get_epochs() const = 0;
+  virtual ClientService& get_client_service() = 0;
+};
+
 /// A producer or an archive.
-class Producer : public Node {
+class Producer : public LedgerNode {
  public:
   /// Returns the error that create() would find in the settings or the genesis accounts. It changes no file.
   static Status check_options(FileSystem& file_system, const ChainContext& chain, const ProducerOptions& options);
   /// `chain` and `outcome_index` must outlive the producer.
   static Result<std::unique_ptr<Producer>> create(const Runtime& runtime, const ChainContext& chain,
                                                   const ProducerOptions& options, OutcomeIndex& outcome_index);
-
-  virtual const HeaderStore& get_header_store() const = 0;
-  virtual const EpochSource& get_epochs() const = 0;
-  virtual ClientService& get_client_service() = 0;
 };
 
 }  // namespace proofledger

@@ -26,7 +26,10 @@ void ProducerNode::on_connected(NodeId peer) {
 }
 
 void ProducerNode::on_disconnected(NodeId peer) {
-  if (peer.role == NodeRole::client) queries_.get_clients().on_disconnected(peer);
+  if (peer.role == NodeRole::client) {
+    queries_.get_clients().on_disconnected(peer);
+    replica_feed_.handle_disconnect(peer);
+  }
   if (peer.role == NodeRole::producer) peers_.set_connected(peer.index, false);
   if (peer.role == NodeRole::producer || peer.role == NodeRole::prover) proving_.handle_disconnect(peer);
   consensus_->on_disconnected(peer);
@@ -36,6 +39,8 @@ Status ProducerNode::on_message(NodeId peer, Channel channel, ByteSpan message) 
   const bool is_producer = peer.role == NodeRole::producer;
   if (channel == Channel::client && peer.role == NodeRole::client)
     return queries_.get_clients().on_message(peer, channel, message);
+  if (channel == Channel::replication && peer.role == NodeRole::client)
+    return replica_feed_.handle_message(peer, message);
   if (channel == Channel::membership || channel == Channel::consensus) {
     return consensus_->on_message(peer, channel, message);
   }

@@ -58,6 +58,13 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                 .clients = queries_.get_clients(),
                 .get_certified_height = [this] { return certified_height_; },
                 .get_round_trip = [this] { return sequencer_.get_delay_meter().get_usual_round_trip(); }}),
+      replica_feed_(
+          {.recovery = recovery_.get_context(),
+           .tree = replica_.get_tree(),
+           .freshness = holder_.get_freshness(),
+           .find_grant = [this](NodeId client) { return queries_.get_clients().find_grant(client); },
+           .is_current = [this] { return replica_.has_caught_up() && !sequencer_.get_generation_guard().is_pending(); },
+           .repair_block = [this](Height height) { recovery_.check_block(height); }}),
       consensus_(ProducerConsensus::create({.runtime = runtime,
                                             .handover_store = *stores_.epochs,
                                             .settings = options_.consensus,
@@ -175,6 +182,7 @@ void ProducerNode::on_block_finalized(const TailBlock& block) {
   stage_timer_.record_finalized(block.committed->header.height);
   queries_.handle_finalized(block.committed);
   storage_.handle_finalized(block.committed);
+  replica_feed_.handle_finalized(block.ordered);
 }
 
 void ProducerNode::on_rolled_back() {
@@ -236,6 +244,7 @@ void ProducerNode::broadcast_status() {
                                .is_draining = is_draining,
                                .is_ready = queries_.is_ready(),
                                .absent_prover_indexes = proving_.list_absent_provers()});
+  replica_feed_.broadcast_status();
 }
 
 }  // namespace proofledger

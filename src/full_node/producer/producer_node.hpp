@@ -7,6 +7,7 @@
 #include "producer/stored_block_scanner.hpp"
 #include "proof/epoch_verifier.hpp"
 #include "proving/proving_service.hpp"
+#include "replication/replica_feed.hpp"
 
 namespace proofledger {
 
@@ -120,6 +121,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   QueryService queries_;
   StorageService storage_;
   RecoveryService& recovery_ = storage_.get_recovery();
+  ReplicaFeed replica_feed_;
   std::unique_ptr<ProducerConsensus> consensus_;
 
   bool is_update_scheduled_ = false;

@@ -57,6 +57,7 @@ class QueryService final : private IngressHost {
   void handle_finalized(const CommittedBlockPtr& block);
   void handle_rollback();
   void handle_replaced_state();
+  void report_conflict(const FinalityProof& proof) override { conflicts_.handle_report(proof); }
   /// Call it periodically.
   void check_reported_conflicts() { conflicts_.check_deferred_proofs(); }
 
@@ -89,7 +90,6 @@ class QueryService final : private IngressHost {
                  std::function<void(std::optional<IdProof>)> on_done) override {
     pipeline_.prove_finalized_ids(account_id, std::move(ids), std::move(on_done));
   }
-  void report_conflict(const FinalityProof& proof) override { conflicts_.handle_report(proof); }
   void request_repair(const BlockKey& key) override { repair_block_(key.height); }
 
   Replica& replica_;

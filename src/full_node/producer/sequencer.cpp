@@ -293,10 +293,7 @@ void Sequencer::resend_custody(uint32_t peer_index) {
 }
 
 Status Sequencer::handle_status(uint32_t sender_index, HolderStatus status) {
-  if (status.history.stored_ranges.size() > stored_range_count_max) {
-    return make_error("status_invalid", "holder status has {} stored ranges, expected at most {}",
-                      status.history.stored_ranges.size(), stored_range_count_max);
-  }
+  PROOFLEDGER_RETURN_IF_ERROR(validate_holder_status(status));
   if (status.custody && status.epoch == holder_context_.get_epoch())
     PROOFLEDGER_RETURN_IF_ERROR(custody_.handle_certificate(*status.custody));
   if (status.head) announced_heads_[sender_index] = {status.view, *status.head};

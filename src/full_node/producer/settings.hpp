@@ -69,6 +69,16 @@ struct ProducerSettings {
   /// key; tests lower it.
   uint64_t abandoned_size_max = uint64_t{64} << 20;
 
+  /// Visits the settings that a replica has too.
+  template <typename Visitor>
+  void visit_state_settings(Visitor&& visit) {
+    visit("snapshot_interval_transactions", snapshot_interval_transactions);
+    visit("id_buffer_mib", id_buffer_mib);
+    visit("id_cache_mib", id_cache_mib);
+    visit("snapshot_sync_transactions_min", snapshot_sync_transactions_min);
+    visit("scrub_interval_ms", scrub_interval);
+  }
+
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {
     visit("unproven_transfers_max", unproven_transfers_max);
@@ -79,16 +89,22 @@ struct ProducerSettings {
     visit("idle_block_interval_ms", idle_block_interval);
     visit("segment_size", segment_size);
     visit("merge_arity", merge_arity);
-    visit("snapshot_interval_transactions", snapshot_interval_transactions);
-    visit("id_buffer_mib", id_buffer_mib);
-    visit("id_cache_mib", id_cache_mib);
-    visit("snapshot_sync_transactions_min", snapshot_sync_transactions_min);
-    visit("scrub_interval_ms", scrub_interval);
+    visit_state_settings(visit);
     visit("custody_challenge_interval_ms", custody_check_interval);
     visit("retention_block_count", retention_block_count);
     visit("retention_archive_count", retention_archive_count);
     visit("unsharded_block_count", unsharded_block_count);
     visit("allows_copy_loss", allows_copy_loss);
+  }
+};
+
+/// The table [replica] of a replica's configuration.
+struct ReplicaSettings {
+  ProducerSettings state;
+
+  template <typename Visitor>
+  void visit_settings(Visitor&& visit) {
+    state.visit_state_settings(visit);
   }
 };
 

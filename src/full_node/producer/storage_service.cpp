@@ -19,7 +19,7 @@ StorageService::StorageService(Dependencies dependencies)
                   .directory = get_snapshot_directory(dependencies_.options),
                   .interval_transactions = settings_.snapshot_interval_transactions,
                   .id_flush_limits = {uint64_t{settings_.id_buffer_mib} << 20},
-                  .holder_index = context_.self_index,
+                  .holder_index = std::min(context_.self_index, context_.peers.get_count() - 1),
                   .holder_count = context_.peers.get_count(),
                   .get_durable_height = [this] { return replica_.get_tree().get_durable_height(); },
                   .get_indexed_height = [this] { return stores_.outcome_index.get_indexed_height(); }}),

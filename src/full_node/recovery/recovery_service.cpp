@@ -99,7 +99,8 @@ bool RecoveryService::has_results_source(Height height) const {
 
 bool RecoveryService::has_obtainable_history() const {
   // A producer that has become an archive fetches what it has pruned only after its node is created again.
-  if (context_.get_holder(context_.holder.self_index).is_archive && context_.header_store.get_pruned_height() != 0)
+  if (context_.holder.is_member() && context_.get_holder(context_.holder.self_index).is_archive &&
+      context_.header_store.get_pruned_height() != 0)
     return false;
   // The history cursor counts a live block once it is queued for the index.
   if (context_.outcome_index.get_indexed_height() < holder_monitor_.get_settled_height()) return false;
@@ -158,12 +159,14 @@ void RecoveryService::add_status(NodeStatus& status) const {
   sync_.add_status(status);
   id_scrubber_.add_status(status);
   history_.add_status(status);
-  custody_responder_.add_status(status);
-  copy_counter_.add_status(status);
-  pruner_.add_status(status);
-  sharder_.add_status(status);
-  read_client_.add_status(status);
-  holder_monitor_.add_status(status);
+  if (context_.holder.is_member()) {
+    custody_responder_.add_status(status);
+    copy_counter_.add_status(status);
+    pruner_.add_status(status);
+    sharder_.add_status(status);
+    read_client_.add_status(status);
+    holder_monitor_.add_status(status);
+  }
   status.numbers["missing_blocks"] = boost::icl::length(restorer_.get_needed_heights());
   status.numbers["lost_blocks"] = boost::icl::length(restorer_.get_lost_heights());
   status.numbers["repaired_blocks_total"] = fetcher_.get_repaired_count();

@@ -57,6 +57,7 @@ class RecoveryService {
   HeightRange get_index_gap() const { return context_.get_index_gap(); }
   HistoryState get_history_state() const;
   HistoryClaim get_history_claim() const;
+  const RecoveryContext& get_context() const { return context_; }
   const HolderMonitor& get_holder_monitor() const { return holder_monitor_; }
   void add_status(NodeStatus& status) const;
 

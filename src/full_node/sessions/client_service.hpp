@@ -106,6 +106,8 @@ class ClientService : public TransportHandler {
   virtual Result<GrantPtr> authenticate(const HttpRequest& request) = 0;
   /// Returns true if `client` has an open session with a valid token or with anonymous access.
   virtual bool is_authenticated(NodeId client) = 0;
+  /// Fails unless is_authenticated().
+  virtual Result<GrantPtr> find_grant(NodeId client) = 0;
   /// Opens a session without a transport connection, for the HTTP API. End it with on_disconnected().
   virtual NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) = 0;
   /// Returns the answer to a StatusQuery.
@@ -125,6 +127,10 @@ class ClientService : public TransportHandler {
   virtual bool has_open_submissions() const = 0;
   /// Refuses those transactions as not_ready, so that their clients ask another producer. They may still execute.
   virtual void refuse_open_submissions() = 0;
+  /// Returns true if an admitted transaction with `key` still awaits its receipt or refusal.
+  virtual bool is_awaited(const TransactionKey& key) = 0;
+  /// Refuses the admitted transaction with `key` and `hash` to every client that has submitted it.
+  virtual void refuse_submission(const TransactionKey& key, const Hash& hash, RefusalReason reason) = 0;
   virtual void add_status(NodeStatus& status) const = 0;
 };
 

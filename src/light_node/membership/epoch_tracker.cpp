@@ -25,17 +25,13 @@ SharedBytes encode_batch(std::vector<Handover> handovers) {
   return encode_shared(MembershipMessage(HandoverBatch{std::move(handovers)}));
 }
 
-bool is_member_role(NodeRole role) {
-  return role != NodeRole::client && role != NodeRole::bootstrap;
-}
-
 }  // namespace
 
 EpochTracker::EpochTracker(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
       chain_(dependencies_.store.get_chain()),
       slot_(find_member_slot(*chain_, dependencies_.role, dependencies_.identity_key)),
-      bootstrap_(dependencies_.runtime, slot_.has_value()),
+      bootstrap_(dependencies_.runtime, slot_ || !is_member_role(dependencies_.role)),
       append_queue_(dependencies_.runtime.scheduler.create_job_queue("handover-append", 1)),
       read_queue_(dependencies_.runtime.scheduler.create_job_queue("handover-read", 1)),
       running_epoch_(chain_->membership.epoch),
@@ -59,7 +55,7 @@ EpochTracker::EpochTracker(Dependencies dependencies)
 
 void EpochTracker::on_connected(NodeId peer) {
   if (peer.role == NodeRole::client) return;
-  if (running_epoch_ == 0 && is_member_role(peer.role)) {
+  if (running_epoch_ == 0 && is_member_role(peer.role) && is_member_role(dependencies_.role)) {
     peers_[peer] = {.epoch = 0};
   } else {
     send_status(peer);

@@ -19,7 +19,8 @@ Result<NodeId> Authenticator::identify_dialler(const std::optional<PublicKey>& k
     return make_error("peer_unknown", "key {} is not a member of chain {} in epoch {}", format_hex(*key),
                       format_hex(chain_.chain_id), chain_.membership.epoch);
   }
-  if (peer == self_ || get_message_policy(chain_, peer->role, self_.role).channel_mask == 0) {
+  if (peer == self_ || (key && self_.role == NodeRole::replica) ||
+      get_message_policy(chain_, peer->role, self_.role).channel_mask == 0) {
     return make_error("role_forbidden", "{} accepts no connection from {}", format_node_id(self_),
                       key ? format_node_id(*peer) : "a client");
   }

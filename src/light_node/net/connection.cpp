@@ -80,8 +80,9 @@ void Connection::start_stream(TcpSocket socket) {
       dialled_peer_ ? emulator.get_site_round_trip(*environment_.membership.get_chain(), *dialled_peer_) : 0s;
   stream_ = emulator.create_stream(loop_, std::move(socket), site_round_trip);
   if (dialled_peer_) stream_->set_peer_role(dialled_peer_->role);
-  tls_.emplace(dialled_peer_ == bootstrap_peer ? environment_.anonymous_tls : environment_.tls,
-               dialled_peer_.has_value());
+  const bool is_anonymous =
+      dialled_peer_ == bootstrap_peer || (dialled_peer_ && environment_.self.role == NodeRole::replica);
+  tls_.emplace(is_anonymous ? environment_.anonymous_tls : environment_.tls, dialled_peer_.has_value());
   set_state(State::tls_handshake);
   handle_ciphertext({});
   read_next();

@@ -43,7 +43,7 @@ struct ConnectionEnvironment {
   const ChainContext& chain;
   NodeId self;
   TlsContext tls;
-  /// For dialling `bootstrap_peer`.
+  /// For dialling `bootstrap_peer`, and for every dial of a replica.
   TlsContext anonymous_tls{std::nullopt};
   mutable CurrentMembership membership{chain};
   mutable LinkEmulator link_emulator;

@@ -19,10 +19,11 @@ uint32_t get_channel_mask(NodeRole first, NodeRole second) {
   const uint32_t common_mask = make_channel_mask(membership);
   if (second == NodeRole::bootstrap) return common_mask;
   if (first == NodeRole::validator && second == NodeRole::validator) return common_mask | make_channel_mask(consensus);
+  if (first == NodeRole::replica && second == NodeRole::client) return common_mask | make_channel_mask(client);
   if (first != NodeRole::producer) return 0;
   constexpr std::array masks_by_role{make_channel_mask(consensus, ordering, proving, bulk, snapshot),
                                      make_channel_mask(proving), make_channel_mask(consensus),
-                                     make_channel_mask(client)};
+                                     make_channel_mask(client, replication), make_channel_mask(client, replication)};
   return common_mask | masks_by_role.at(static_cast<size_t>(second));
 }
 

@@ -13,7 +13,7 @@ inline constexpr uint32_t protocol_version = 2;
 inline constexpr uint32_t node_protocol_version = 6;
 
 constexpr uint32_t get_protocol_version(NodeRole self_role, NodeRole peer_role) {
-  return self_role < NodeRole::client && peer_role < NodeRole::client ? node_protocol_version : protocol_version;
+  return is_member_role(self_role) && is_member_role(peer_role) ? node_protocol_version : protocol_version;
 }
 
 /// A value below `hello` is the Channel of a message.

@@ -21,6 +21,8 @@ struct HostOptions {
   /// For a client: the addresses to dial instead of those in the membership, by producer index. A producer whose
   /// address is empty is not dialled.
   std::vector<std::string> producer_addresses;
+  /// For a client of replicas, whose chain lists them as its producers: the transport ignores later memberships.
+  bool has_fixed_peers = false;
   /// Producer endpoints for `bootstrap_peer`, besides the addresses in the membership.
   std::vector<std::string> bootstrap_addresses;
   /// Threads for TLS and socket I/O, and as many again for an HTTP server; 0 runs them on the protocol thread.

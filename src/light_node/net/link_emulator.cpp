@@ -135,7 +135,7 @@ LinkEmulator::LinkEmulator(const Hash& chain_id, const HostOptions& options)
       uplink_(options.emulates_home_link ? home_uplink_bits_per_second : 0) {}
 
 Duration LinkEmulator::get_site_round_trip(const ChainContext& chain, NodeId peer) const {
-  const bool is_client = self_.role == NodeRole::client;
+  const bool is_client = !is_member_role(self_.role);
   if (peer == bootstrap_peer || !chain.is_member(peer) || (!is_client && !chain.is_member(self_))) return 0s;
   return proofledger::get_site_round_trip(site_profile_,
                                           is_client ? client_site_ : get_member_site(chain.membership, self_),

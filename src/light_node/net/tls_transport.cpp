@@ -114,6 +114,7 @@ size_t TlsTransport::get_queued_size(NodeId peer, Channel channel) const {
 }
 
 void TlsTransport::set_membership(const std::shared_ptr<const ChainContext>& chain) {
+  if (options_.has_fixed_peers) return;
   const std::shared_ptr<const ChainContext> previous = environment_.membership.replace_chain(chain);
   const auto has_left = [&](NodeId peer) {
     return previous->is_member(peer) && previous->get_identity_key(peer) != chain->get_identity_key(peer);
@@ -155,6 +156,8 @@ void TlsTransport::add_status(NodeStatus& status) const {
     }
   }
   for (size_t index = 0; index < node_role_count; ++index) {
+    // No peer has that role.
+    if (static_cast<NodeRole>(index) == NodeRole::replica) continue;
     const std::string prefix = fmt::format("network_{}_", get_role_name(static_cast<NodeRole>(index)));
     status.numbers[prefix + "connections"] = connection_counts.at(index);
     status.numbers[prefix + "sent_bytes_total"] = environment_.traffic.at(index).sent_size;

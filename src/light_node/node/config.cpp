@@ -21,6 +21,8 @@ struct TopLevelSettings {
   std::string key_file;
   std::string data_directory;
   std::string start_id_file;
+  std::string holder_token_file;
+  uint32_t replica_index = 0;
   std::string genesis_accounts_file;
   std::string http_address;
   std::string token_registry_file;
@@ -33,7 +35,7 @@ struct TopLevelSettings {
   std::string site_profile = "none";
   std::string log_level = "info";
   std::string log_file;
-  uint32_t network_thread_count = expected_role == NodeRole::producer ? 2 : 0;
+  uint32_t network_thread_count = serves_clients(expected_role) ? 2 : 0;
 
   void visit_settings(SettingsTable& visit) {
     visit("role", role);
@@ -50,7 +52,11 @@ struct TopLevelSettings {
     visit("log_file", log_file);
     visit("network_thread_count", network_thread_count, 0, 64);
     if (expected_role == NodeRole::validator) visit("start_id_file", start_id_file);
-    if (expected_role != NodeRole::producer) return;
+    if (expected_role == NodeRole::replica) {
+      visit("holder_token_file", holder_token_file);
+      visit("replica_index", replica_index, 0, unadmitted_index - 1);
+    }
+    if (!serves_clients(expected_role)) return;
     visit("genesis_accounts_file", genesis_accounts_file);
     visit("token_registry_file", token_registry_file);
     visit("tls_certificate_file", tls_certificate_file);
@@ -73,7 +79,7 @@ Status extract_tables(toml::table& document, std::span<const SettingsTable> tabl
 
 Status check_required_keys(const toml::table& document, NodeRole role) {
   std::vector keys{"role", "genesis_file", "key_file", "data_directory", "http_address"};
-  if (role == NodeRole::producer) keys.push_back("genesis_accounts_file");
+  if (serves_clients(role)) keys.push_back("genesis_accounts_file");
   for (const char* key : keys) {
     if (!document.contains(key)) return make_error(error_code, "required key {} is missing", key);
   }
@@ -134,12 +140,13 @@ Result<NodeConfig> convert_document(toml::table document, const std::filesystem:
   PROOFLEDGER_RETURN_IF_ERROR(check_log_level(values.log_level));
   const auto resolve_optional = [&](const std::string& path) { return path.empty() ? "" : directory / path; };
   return NodeConfig{
-      .self = {role, unadmitted_index},
+      .self = {role, role == NodeRole::replica ? values.replica_index : unadmitted_index},
       .genesis_file = directory / values.genesis_file,
       .key_file = directory / values.key_file,
       .data_directory = directory / values.data_directory,
       .start_id_file = resolve_optional(values.start_id_file),
-      .genesis_accounts_file = role == NodeRole::producer ? directory / values.genesis_accounts_file : "",
+      .holder_token_file = resolve_optional(values.holder_token_file),
+      .genesis_accounts_file = serves_clients(role) ? directory / values.genesis_accounts_file : "",
       .http_address = values.http_address,
       .token_registry_file = resolve_optional(values.token_registry_file),
       .tls_certificate_file = resolve_optional(values.tls_certificate_file),

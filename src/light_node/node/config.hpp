@@ -24,17 +24,19 @@ inline constexpr uint32_t link_loss_percent_max = 50;
 
 /// The top-level keys. Paths are already resolved against the file's directory.
 struct NodeConfig {
-  /// The file has no index: the daemon finds it from the key.
+  /// A member's file has no index: the daemon finds it from the key.
   NodeId self;
   std::filesystem::path genesis_file;
   std::filesystem::path key_file;
   std::filesystem::path data_directory;
   /// Validators only, and empty if the file does not set it. See get_start_id_file().
   std::filesystem::path start_id_file;
-  /// Producers only.
+  /// Replicas only, and empty if the file does not set it.
+  std::filesystem::path holder_token_file;
+  /// Producers and replicas only.
   std::filesystem::path genesis_accounts_file;
   std::string http_address;
-  /// Producers only, and empty if the file does not set them. See docs/operate/access-control.md.
+  /// Likewise, and empty if the file does not set them. See docs/operate/access-control.md.
   std::filesystem::path token_registry_file;
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;

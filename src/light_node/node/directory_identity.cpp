@@ -15,9 +15,10 @@ constexpr FileFormat identity_format{{'P', 'L', 'I', 'D', 'E', 'N', 'T', 'I'}, 1
 constexpr const char* identity_file_name = "identity";
 
 /// The entries that only one role creates.
-constexpr std::array<std::pair<const char*, NodeRole>, 5> role_entries{{{"blocks", NodeRole::producer},
+constexpr std::array<std::pair<const char*, NodeRole>, 6> role_entries{{{"blocks", NodeRole::producer},
                                                                         {"index", NodeRole::producer},
                                                                         {"snapshots", NodeRole::producer},
+                                                                        {"chain-0", NodeRole::replica},
                                                                         {"voting-record", NodeRole::validator},
                                                                         {"voting-sequence", NodeRole::validator}}};
 

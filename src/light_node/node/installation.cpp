@@ -48,6 +48,10 @@ struct FileKey {
 constexpr std::array file_keys{
     FileKey{.name = "genesis_file", .source = &NodeConfig::genesis_file, .installed_name = "genesis.json"},
     FileKey{.name = "key_file", .source = &NodeConfig::key_file, .installed_name = key_file_name, .is_secret = true},
+    FileKey{.name = "holder_token_file",
+            .source = &NodeConfig::holder_token_file,
+            .installed_name = "holder.token",
+            .is_secret = true},
     FileKey{.name = "token_registry_file", .source = &NodeConfig::token_registry_file, .installed_name = "tokens.json"},
     // The certificate's file may contain the key too.
     FileKey{.name = "tls_certificate_file",

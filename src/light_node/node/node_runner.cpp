@@ -41,7 +41,8 @@ HostOptions make_host_options(const NodeEnvironment& environment) {
                       .emulates_home_link = config.emulates_home_link,
                       .link_loss_percent = config.link_loss_percent,
                       .site_profile = config.site_profile};
-  if (config.self.role != NodeRole::producer) options.handshake_count_max = 128;
+  if (config.self.role == NodeRole::replica) options.client_site = get_failure_domain_site(config.self.index);
+  if (!serves_clients(config.self.role)) options.handshake_count_max = 128;
   return options;
 }
 
@@ -66,10 +67,10 @@ std::set<std::string> list_former_holder_addresses(const EpochSource& epochs) {
   return addresses;
 }
 
-/// Only a producer has endpoints that take a body. The other roles' limits fit a validator's memory budget.
+/// Only the client API has endpoints that take a body. The other roles' limits fit a validator's memory budget.
 HttpLimits get_http_limits(NodeRole role) {
-  return role == NodeRole::producer ? HttpLimits{.body_size_max = size_t{16} << 20}
-                                    : HttpLimits{.body_size_max = 4096, .connection_count_max = 64};
+  return serves_clients(role) ? HttpLimits{.body_size_max = size_t{16} << 20}
+                              : HttpLimits{.body_size_max = 4096, .connection_count_max = 64};
 }
 
 Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironment& environment,
@@ -101,8 +102,8 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     if (endpoints->handle_request(request, respond)) return true;
     if (created->api_handler) return created->api_handler(request, respond);
     // A producer has no client API while it awaits admission or disk space, and its clients must try another one.
-    if (definition.role == NodeRole::producer) respond(make_not_ready_response());
-    return definition.role == NodeRole::producer;
+    if (serves_clients(definition.role)) respond(make_not_ready_response());
+    return serves_clients(definition.role);
   };
   const auto check_header = [&](const HttpRequest& request) {
     return created->check_header ? created->check_header(request) : std::nullopt;
@@ -245,6 +246,11 @@ Result<std::optional<MemberSlot>> find_own_slot(const NodeEnvironment& environme
 Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& environment,
                  const HttpsContext& https_context) {
   DataDirectoryMonitor monitor(environment.config.data_directory);
+  while (!is_member_role(definition.role)) {
+    const auto end = run_node_or_halt(definition, environment, https_context, monitor);
+    PROOFLEDGER_RETURN_IF_ERROR(end);
+    if (*end == RunEnd::stopped) return {};
+  }
   std::optional<MemberSlot> unbound_slot;
   while (true) {
     NodeConfig config = environment.config;

@@ -223,9 +223,10 @@ Result<HttpTargets> find_http_targets(const BenchOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(credentials);
   HttpTargets targets{.credentials = *credentials};
   for (const NodePlan& node : cluster->nodes) {
-    const bool is_selected = options.http_nodes.empty()
-                                 ? node.id.role == NodeRole::producer
-                                 : std::ranges::count(options.http_nodes, format_node_id(node.id)) > 0;
+    const std::vector<std::string>& names =
+        options.http_nodes.empty() ? options.connection.replicas : options.http_nodes;
+    const bool is_selected =
+        names.empty() ? node.id.role == NodeRole::producer : std::ranges::count(names, format_node_id(node.id)) > 0;
     if (!is_selected || !cluster->is_http_reachable(node.host)) continue;
     if (options.failure_domain && node.failure_domain != *options.failure_domain) continue;
     targets.urls.push_back(node.get_url());
@@ -363,6 +364,7 @@ void add_bench_command(CommandLine& command_line) {
       command_line.add_command(command_line.get_root(), "bench", "Measure an open-loop load, or replay a trace",
                                [options] { return run_bench(*options); });
   add_connection_options(command, options->connection);
+  add_replicas_option(command, options->connection);
   add_wallet_seed_option(command, options->connection);
   CLI::Option* rate = add_integer_option(command, "--rate", options->rate, 1, 5'000'000, "Transfers per second");
   add_load_options(command, *options, rate);

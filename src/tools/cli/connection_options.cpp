@@ -1,11 +1,42 @@
 #include "cli/connection_options.hpp"
 
 #include "access/token.hpp"
+#include "chain/public_key_text.hpp"
 #include "cli/integer_option.hpp"
 #include "deployment/cluster.hpp"
+#include "deployment/node_files.hpp"
 #include "files/key_file.hpp"
 
 namespace proofledger {
+namespace {
+
+Result<ReplicaEndpoint> find_cluster_replica(const std::filesystem::path& directory, const std::string& name) {
+  const auto cluster = load_cluster(directory);
+  PROOFLEDGER_RETURN_IF_ERROR(cluster);
+  const auto node = cluster->find_node(name);
+  if (!node || node->id.role != NodeRole::replica) {
+    return make_error(usage_error_code, R"(--replicas: the cluster has no replica "{}")", name);
+  }
+  return read_key_file(cluster->layout.get_host_key_file(node->host.name)).map([&](const KeySeed& host_seed) {
+    return ReplicaEndpoint{SigningKey(derive_node_key(host_seed, node->id)).get_public_key(),
+                           node->get_advertised_address()};
+  });
+}
+
+Result<ReplicaEndpoint> resolve_replica(const ConnectionOptions& options, const std::string& text) {
+  const size_t separator_index = text.find('@');
+  if (separator_index == std::string::npos && !options.cluster_directory.empty()) {
+    return find_cluster_replica(options.cluster_directory, text);
+  }
+  const auto key = parse_public_key(std::string_view(text).substr(0, separator_index));
+  if (!key || separator_index == std::string::npos) {
+    return make_error(usage_error_code, "--replicas: expected PUBLIC_KEY@HOST:PORT{}",
+                      key ? "" : ", but " + key.error().message);
+  }
+  return ReplicaEndpoint{*key, text.substr(separator_index + 1)};
+}
+
+}  // namespace
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   command.add_option("--cluster", options.cluster_directory, "Cluster directory: supplies the defaults of all files")
@@ -20,6 +51,16 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
                   "Read no state below this final height, such as a validator's")
       ->transform(make_decimal_range(0, UINT64_MAX))
       ->type_name("N");
+}
+
+void add_replicas_option(CLI::App& command, ConnectionOptions& options) {
+  command
+      .add_option("--replicas", options.replicas,
+                  "Connect only to these comma-separated replicas; with --cluster, names such as replica-0 work too")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes("--endpoints")
+      ->type_name("PUBLIC_KEY@HOST:PORT");
 }
 
 void add_genesis_options(CLI::App& command, ConnectionOptions& options) {
@@ -89,6 +130,11 @@ Result<ClientOptions> load_client_options(const ConnectionOptions& options) {
   const auto checkpoint = parse_checkpoint_option(options);
   PROOFLEDGER_RETURN_IF_ERROR(checkpoint);
   ClientOptions client_options = load_endpoint_options(options);
+  for (const std::string& text : options.replicas) {
+    const auto replica = resolve_replica(options, text);
+    PROOFLEDGER_RETURN_IF_ERROR(replica);
+    client_options.replicas.push_back(*replica);
+  }
   client_options.settings.checkpoint = *checkpoint;
   client_options.settings.read_height_min = options.read_height_min;
   std::filesystem::path token_file = options.token_file;

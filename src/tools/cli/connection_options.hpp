@@ -17,6 +17,8 @@ struct ConnectionOptions {
   std::filesystem::path genesis_file;
   /// "host:port" by producer index; empty selects the addresses in the genesis.
   std::vector<std::string> producer_addresses;
+  /// Each is "PUBLIC_KEY@host:port", or the name of a node in the cluster directory.
+  std::vector<std::string> replicas;
   /// Empty selects client.token in the cluster directory, or no token without one.
   std::filesystem::path token_file;
   /// The authorities of https:// URLs. Empty selects ca.pem in the cluster directory, or those of the system.
@@ -30,6 +32,8 @@ struct ConnectionOptions {
 
 /// Adds --cluster, --genesis, --endpoints, --token-file and --checkpoint. `options` must outlive the parse.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
+/// Must follow add_connection_options(). Only load_client_options() reads it.
+void add_replicas_option(CLI::App& command, ConnectionOptions& options);
 /// Adds --cluster and --genesis, for commands that work offline.
 void add_genesis_options(CLI::App& command, ConnectionOptions& options);
 void add_endpoints_option(CLI::App& command, ConnectionOptions& options);

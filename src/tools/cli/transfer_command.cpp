@@ -94,6 +94,7 @@ void add_transfer_command(CommandLine& command_line) {
       ->check(CLI::IsMember({"point", "comma"}))
       ->needs("--legs");
   add_connection_options(command, options->operation.wallet.connection);
+  add_replicas_option(command, options->operation.wallet.connection);
   add_timeout_option(command, options->operation.wallet);
   add_operation_options(command, options->operation);
 }

@@ -35,6 +35,7 @@ void add_wallet_options(CLI::App& command, WalletOptions& options, const std::st
       ->required()
       ->type_name("ID");
   add_connection_options(command, options.connection);
+  add_replicas_option(command, options.connection);
   add_timeout_option(command, options);
 }
 

@@ -96,7 +96,10 @@ Result<Cluster> parse_description(const ClusterLayout& layout, const json::value
   Cluster cluster{.layout = layout};
   visit_parameters(cluster, make_member_reader(document));
   for (const json::value& host : document.at("hosts").as_array()) {
-    cluster.hosts.emplace_back().visit_settings(make_member_reader(host));
+    json::value complete_host = host;
+    // Versions before 0.3.0 had no replicas.
+    complete_host.as_object().emplace("replica_count", 0);
+    cluster.hosts.emplace_back().visit_settings(make_member_reader(complete_host));
   }
   cluster.has_topology = document.as_object().contains("has_topology");
   cluster.has_salted_genesis = document.as_object().contains("has_salted_genesis");

@@ -38,7 +38,8 @@ Result<std::vector<HostPlan>> plan_hosts(const ClusterRequest& request) {
   return std::vector<HostPlan>{{.producer_count = request.producer_count.value_or(5),
                                 .archive_count = request.archive_count.value_or(0),
                                 .prover_count = request.prover_count.value_or(4),
-                                .validator_count = request.validator_count.value_or(32)}};
+                                .validator_count = request.validator_count.value_or(32),
+                                .replica_count = request.replica_count.value_or(0)}};
 }
 
 Result<OpeningBalances> plan_balances(const ClusterRequest& request, const CurrencyCode& currency) {
@@ -86,7 +87,7 @@ void set_member(const NodePlan& node, const KeySeed& seed, Membership& membershi
     membership.producers[node.id.index] = {public_key, node.is_archive, node.failure_domain, address};
   } else if (node.id.role == NodeRole::prover) {
     membership.provers[node.id.index] = {public_key, node.home_producer, address};
-  } else {
+  } else if (node.id.role == NodeRole::validator) {
     const BlsSigningKey voting_key(seed);
     membership.validators[node.id.index] = {public_key, voting_key.get_public_key(), voting_key.prove_possession(),
                                             node.host.validator_stake, address};
@@ -181,6 +182,7 @@ Status check_request_matches(const Cluster& cluster, const ClusterRequest& reque
   compare("--archives", request.archive_count, count_nodes(cluster.hosts, &HostPlan::archive_count));
   compare("--provers", request.prover_count, count_nodes(cluster.hosts, &HostPlan::prover_count));
   compare("--validators", request.validator_count, count_nodes(cluster.hosts, &HostPlan::validator_count));
+  compare("--replicas", request.replica_count, count_nodes(cluster.hosts, &HostPlan::replica_count));
   compare("--wallets", request.wallet_count, cluster.wallet_count);
   compare("--proof-profile", request.proof_profile, cluster.proof_profile);
   compare("--link-profile", request.link_profile, cluster.link_profile);

@@ -13,6 +13,7 @@ struct ClusterRequest {
   std::optional<uint32_t> archive_count;
   std::optional<uint32_t> prover_count;
   std::optional<uint32_t> validator_count;
+  std::optional<uint32_t> replica_count;
 
   std::optional<uint32_t> wallet_count;
   std::filesystem::path balances_file;

@@ -33,6 +33,8 @@ struct ClusterLayout {
   Path get_ca_certificate_file() const { return root / "ca.pem"; }
   /// The certificate and the key of the HTTPS servers of one host.
   Path get_tls_file(const std::string& host_name) const { return root / "host-keys" / (host_name + ".pem"); }
+  /// The token that a replica presents to the holders. A development cluster has none.
+  Path get_holder_token_file(NodeId replica) const { return root / "host-keys" / (format_node_id(replica) + ".token"); }
   /// The seed from which the keys of the host's nodes are derived.
   Path get_host_key_file(const std::string& host_name) const { return root / "host-keys" / (host_name + ".key"); }
 

@@ -94,7 +94,7 @@ Status prepare_data_root(const Cluster& cluster, const fs::path& requested_root)
 Status start_nodes(const Cluster& cluster, std::span<const NodePlan> nodes, const std::string& fault,
                    const ProgressReporter& report_progress, std::vector<StartedNode>& started) {
   restrict_to_owner(cluster.layout.root);
-  if (std::ranges::any_of(nodes, [](const NodePlan& node) { return node.id.role == NodeRole::producer; })) {
+  if (std::ranges::any_of(nodes, [](const NodePlan& node) { return serves_clients(node.id.role); })) {
     PROOFLEDGER_RETURN_IF_ERROR(restore_genesis_accounts(cluster, report_progress));
   }
   for (const NodePlan& node : nodes) {

@@ -18,7 +18,9 @@ constexpr std::string_view profile_table_name = "proof_profile";
 bool has_table(NodeRole role, std::string_view table_name) {
   if (table_name == profile_table_name) return false;
   if (table_name == "prover") return role == NodeRole::prover;
-  if (table_name == "consensus") return role != NodeRole::prover;
+  if (table_name == "consensus") return role == NodeRole::producer || role == NodeRole::validator;
+  if (table_name == "replica") return role == NodeRole::replica;
+  if (table_name == "ingress") return serves_clients(role);
   return role == NodeRole::producer;
 }
 
@@ -31,6 +33,7 @@ Status check_table(const std::string& table_name, const toml::table& table) {
 Status check_override(const toml::table& document) {
   if (document.size() == 1) {
     if (const auto* table = document["producer"].as_table()) return check_table<ProducerSettings>("producer", *table);
+    if (const auto* table = document["replica"].as_table()) return check_table<ReplicaSettings>("replica", *table);
     if (const auto* table = document["ingress"].as_table()) return check_table<IngressSettings>("ingress", *table);
     if (const auto* table = document["prover"].as_table()) return check_table<ProverSettings>("prover", *table);
     if (const auto* table = document[profile_table_name].as_table()) {
@@ -40,8 +43,9 @@ Status check_override(const toml::table& document) {
       return check_table<ConsensusSettings>("consensus", *table);
     }
   }
-  return make_error("setting_invalid",
-                    "expected TABLE.KEY=VALUE with the table producer, ingress, consensus, prover or proof_profile");
+  return make_error(
+      "setting_invalid",
+      "expected TABLE.KEY=VALUE with the table producer, replica, ingress, consensus, prover or proof_profile");
 }
 
 toml::table make_top_level_keys(const Cluster& cluster, const NodePlan& node) {
@@ -60,7 +64,12 @@ toml::table make_top_level_keys(const Cluster& cluster, const NodePlan& node) {
   if (node.id.role == NodeRole::validator) config.insert("link_profile", cluster.link_profile);
   if (cluster.site_profile != SiteProfile::none)
     config.insert("site_profile", get_site_profile_name(cluster.site_profile));
-  if (node.id.role == NodeRole::producer) {
+  if (node.id.role == NodeRole::replica) {
+    config.insert("replica_index", node.id.index);
+    if (!is_development_cluster(cluster))
+      config.insert("holder_token_file", make_relative(layout.get_holder_token_file(node.id)));
+  }
+  if (serves_clients(node.id.role)) {
     config.insert("genesis_accounts_file", make_relative(layout.get_genesis_accounts_file()));
     config.insert("token_registry_file", make_relative(layout.get_token_registry_file()));
     config.insert("tls_certificate_file", make_relative(layout.get_tls_file(node.host.name)));

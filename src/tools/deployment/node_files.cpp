@@ -105,7 +105,7 @@ Result<size_t> configure_host(Cluster cluster, const std::string& host_name,
   const std::vector<NodePlan> nodes = cluster.list_host_nodes(host->name);
   for (const NodePlan& node : nodes) fs::remove(cluster.layout.get_config_file(node.id));
   PROOFLEDGER_RETURN_IF_ERROR(write_missing_node_files(cluster, nodes));
-  if (host->producer_count + host->archive_count > 0) {
+  if (host->count_ledger_nodes() > 0) {
     PROOFLEDGER_RETURN_IF_ERROR(restore_genesis_accounts(cluster, report_progress));
   }
   return nodes.size();

@@ -5,6 +5,7 @@
 
 #include "base/parallel.hpp"
 #include "files/text_file.hpp"
+#include "net/site_profile.hpp"
 #include "node/config_table.hpp"
 
 namespace proofledger {
@@ -81,6 +82,20 @@ void append_validators(const std::vector<HostPlan>& hosts, std::vector<NodePlan>
   }
 }
 
+void append_replicas(const std::vector<HostPlan>& hosts, std::vector<NodePlan>& nodes) {
+  uint32_t index = 0;
+  for (const HostPlan* host : interleave_hosts(hosts, &HostPlan::replica_count)) {
+    const uint32_t core_share = get_host_core_count(*host) / host->count_ledger_nodes();
+    nodes.push_back(
+        {.id = {NodeRole::replica, index},
+         .host = *host,
+         .failure_domain = host->failure_domain < 0 ? index % site_count : static_cast<uint32_t>(host->failure_domain),
+         .network_thread_count = std::clamp(core_share / 4, 1U, 8U),
+         .worker_thread_count = std::max(1U, core_share / 2)});
+    ++index;
+  }
+}
+
 bool is_loopback(const HostPlan& host) {
   return host.address.starts_with("127.") || host.address == "localhost";
 }
@@ -153,6 +168,9 @@ Status validate_topology(const std::vector<HostPlan>& hosts) {
                                     {"validator", &HostPlan::validator_count}}) {
     if (count_nodes(hosts, count) == 0) return make_error(error_code, "a cluster needs at least one {}", role);
   }
+  if (const uint32_t count = count_nodes(hosts, &HostPlan::replica_count); count > replica_count_max) {
+    return make_error(error_code, "the cluster has {} replicas, expected at most {}", count, replica_count_max);
+  }
   std::vector<NodePlan> holders;
   append_holders(hosts, false, holders);
   append_holders(hosts, true, holders);
@@ -179,9 +197,9 @@ uint32_t count_default_failure_domains(uint32_t holder_count) {
 
 uint32_t count_ports(const std::vector<HostPlan>& hosts) {
   const uint32_t validator_count = count_nodes(hosts, &HostPlan::validator_count);
-  const uint32_t server_count = count_nodes(hosts, &HostPlan::producer_count) +
-                                count_nodes(hosts, &HostPlan::archive_count) +
-                                count_nodes(hosts, &HostPlan::prover_count);
+  const uint32_t server_count =
+      count_nodes(hosts, &HostPlan::producer_count) + count_nodes(hosts, &HostPlan::archive_count) +
+      count_nodes(hosts, &HostPlan::prover_count) + count_nodes(hosts, &HostPlan::replica_count);
   return 2 * server_count + validator_count + count_relays(validator_count);
 }
 
@@ -191,6 +209,7 @@ std::vector<NodePlan> plan_nodes(const std::vector<HostPlan>& hosts, uint16_t ba
   append_holders(hosts, true, nodes);
   append_provers(hosts, nodes);
   append_validators(hosts, nodes);
+  append_replicas(hosts, nodes);
 
   const uint32_t validator_count = count_nodes(hosts, &HostPlan::validator_count);
   const uint64_t relay_count = count_relays(validator_count);

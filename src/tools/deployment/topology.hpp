@@ -22,6 +22,7 @@ struct HostPlan {
   uint32_t archive_count = 0;
   uint32_t prover_count = 0;
   uint32_t validator_count = 0;
+  uint32_t replica_count = 0;
   uint32_t validator_stake = 1;
   /// Serves HTTP to other hosts too, not only on loopback.
   bool has_public_http = false;
@@ -36,10 +37,13 @@ struct HostPlan {
     visit("archive_count", archive_count, 0, node_count_max);
     visit("prover_count", prover_count, 0, node_count_max);
     visit("validator_count", validator_count, 0, node_count_max);
+    visit("replica_count", replica_count, 0, node_count_max);
     visit("validator_stake", validator_stake, 1, UINT32_MAX);
     visit("public_http", has_public_http);
   }
 
+  /// Returns the number of nodes that have the ledger.
+  uint32_t count_ledger_nodes() const { return producer_count + archive_count + replica_count; }
   bool operator==(const HostPlan&) const = default;
 
   static constexpr uint32_t node_count_max = 30000;
@@ -82,7 +86,7 @@ uint32_t count_nodes(const std::vector<HostPlan>& hosts, NodeCount count);
 uint32_t count_default_failure_domains(uint32_t holder_count);
 uint32_t count_ports(const std::vector<HostPlan>& hosts);
 
-/// Returns the producers, archives, provers and validators of a valid topology, in this order, using the
+/// Returns the producers, archives, provers, validators and replicas of a valid topology, in this order, using the
 /// count_ports() ports from `base_port` on.
 std::vector<NodePlan> plan_nodes(const std::vector<HostPlan>& hosts, uint16_t base_port);
 

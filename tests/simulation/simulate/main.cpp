@@ -111,6 +111,7 @@ int run_program(int argc, const char* const* argv) {
   app.add_flag("--disk-losses,!--no-disk-losses", options.parts.has_disk_loss_phase, "End with the loss of many disks");
   app.add_flag("--sharding", options.parts.forces_sharding, "Shard the history in every seed");
   app.add_flag("--sites", options.parts.forces_sites, "Place the nodes in distant sites in every seed");
+  app.add_flag("--replicas", options.parts.has_replicas, "Add two replicas, with faults and clients of their own");
   app.add_flag("--keys", options.parts.has_keys, "Send half of the load with idempotency keys");
   try {
     app.parse(argc, argv);

@@ -50,6 +50,13 @@ const metrics = [
   },
 ];
 
+/** A replica sees no block before its release, and neither the backlog nor the ballots. */
+const replicaStages = [
+  { title: "Released", field: "released_height", meaning: "Final at the holders" },
+  { title: "Final", field: "finalized_height", meaning: "Verified by this replica" },
+];
+const replicaMetrics = metrics.slice(0, 2);
+
 /** @type {Status[]} */
 const samples = [];
 
@@ -59,9 +66,9 @@ export async function runDashboard() {
 }
 
 async function updateDashboard() {
-  const [status, diagnosis] = await Promise.all(
-    ["v1/status", "v1/diagnosis"].map((path) => fetchJson(path).catch(() => undefined)),
-  );
+  const status = await fetchJson("v1/status").catch(() => undefined);
+  const isReplica = status?.role === "replica";
+  const diagnosis = isReplica ? undefined : await fetchJson("v1/diagnosis").catch(() => undefined);
   const [className, health] = describeHealth(status, diagnosis);
   getElement("health").className = className;
   replaceChangedContent(getElement("health"), new Text(health));
@@ -70,10 +77,12 @@ async function updateDashboard() {
   if (status === undefined) return;
 
   if (samples.push(status) > sampleCountMax) samples.shift();
-  const parts = [status.node, `chain ${status.chain_id.slice(0, 8)}`, `leader ${status.leader ?? "none"}`];
+  const parts = [status.node, `chain ${status.chain_id.slice(0, 8)}`];
+  if (!isReplica) parts.push(`leader ${status.leader ?? "none"}`);
   getElement("node").textContent = parts.join(" · ");
-  getElement("pipeline").replaceChildren(...stages.map((stage) => createStage(stage, status)));
-  getElement("metrics").replaceChildren(...metrics.map((metric) => createMetric(metric, status)));
+  const [shownStages, shownMetrics] = isReplica ? [replicaStages, replicaMetrics] : [stages, metrics];
+  getElement("pipeline").replaceChildren(...shownStages.map((stage) => createStage(stage, status)));
+  getElement("metrics").replaceChildren(...shownMetrics.map((metric) => createMetric(metric, status)));
   if (status.serving && !getElement("blocks").hidden) await updateLatestBlocks(status.finalized_height);
 }
 
@@ -83,6 +92,7 @@ async function updateDashboard() {
  */
 function describeHealth(status, diagnosis) {
   if (status === undefined) return ["error", "Producer unreachable"];
+  if (status.role === "replica") return status.serving ? ["good", "Current"] : ["warning", "Replica not ready"];
   if (diagnosis?.state === "stalled") return ["error", "Finality stalled"];
   if (!status.serving || diagnosis === undefined) return ["warning", "Producer not ready"];
   if (diagnosis.state !== "healthy") return ["warning", "Degraded"];

@@ -1,0 +1,54 @@
+# Replicas
+
+## Problem
+
+Read capacity could not grow. A further archive joins by governance, raises every quorum, and is probed by each read of each holder.
+
+## Getting blocks
+
+Compared by argument; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A cache in front of producers | A current read needs the state anyway, and a statement needs the index. |
+| `BlockQuery` of the client protocol | It has no snapshots, results or heartbeats, so sync, backfill and failover would be written twice. |
+| Member links with a list of admitted keys | A second credential system, and replicas would share the protocol thread's time for members. |
+| **The holders' own messages, tunnelled through a client's link** | The replica runs `Replica`, `QueryService` and `StorageService` unchanged. Tokens, revocation and the clients' half of the protocol thread apply as they are. |
+
+The price is one copy of each message, and one connection, on which a probe can queue behind a block. The holder runs a second set of servers for
+replicas, with their own threads, created for the first replica.
+
+## Which blocks
+
+A finality certificate is not enough, for two reasons. A lying holder can pass on a certificate before its release, and then a replica gives a
+receipt that a producer's read does not cover. And after a lossy restore, lost blocks still have valid certificates.
+
+The first design stored any certified header, and finalized it once f + 1 holders had released its height. One liar could then feed the lost chain
+after each resync, for ever. So a header is stored only after f + 1 holders have named its hash. Holders announce each release, and answer
+requests for older hashes. Where most have pruned the height, a majority of the rest decides.
+
+Headers are requested only once f + 1 holders have the height. Asking the first announcer saves a hop, but a liar that announces early would cost a
+timeout for every block.
+
+## Current reads
+
+Asking one holder for a confirmed height costs two round trips, and trusts that holder. The replica instead runs `FreshnessMonitor` without a report of
+its own; the [intersection argument](../ordering/current-answers.md#quorum-intersection) never uses that report.
+
+That rule compares heights only, so restored holders would confirm a replica that is ahead on lost blocks. A report therefore counts only from a
+holder that has, on its current link, released the replica's last header as of the link's start. A restore always breaks the link.
+
+A producer that is cut off still serves receipts. A replica does not, because it cannot tell a partition from a restore.
+
+## Submissions
+
+A plain proxy would have to split the holder's multiproofs by client. The replica instead admits transactions itself and makes receipts from its own
+blocks. Signatures are then checked twice, and the holder still builds receipts that the replica ignores, so forwarding costs a holder what a
+batching client does.
+
+Clients accept a permanent refusal from two endpoints. Two replicas could repeat one holder's lie, so they pass on only retryable reasons.
+
+## Lost blocks
+
+Halting would need an operator at every replica after a restore. Erasing could destroy the last copy of the lost blocks. The replica starts a
+new directory, which also makes the switch one atomic write.

@@ -1,0 +1,61 @@
+#include "producer/ledger_daemon.hpp"
+
+#include "access/http_authentication.hpp"
+#include "access/token_registry.hpp"
+#include "crypto/instruction_set.hpp"
+#include "explorer/diagnosis_endpoint.hpp"
+#include "explorer/explorer.hpp"
+#include "http_api/http_api.hpp"
+#include "http_api/http_handovers.hpp"
+#include "node/abort_handler.hpp"
+
+namespace proofledger {
+
+IngressSettings make_native_ingress_settings() {
+  IngressSettings settings;
+  // The threads must stay busy while the protocol thread handles a large block.
+  if (get_instruction_set() == InstructionSet::avx2) settings.verifier_batch_size = 256;
+  if (get_instruction_set() == InstructionSet::avx512_ifma) settings.verifier_batch_size = 512;
+  return settings;
+}
+
+std::optional<AccessPolicy> make_initial_access_policy() {
+  // The earlier tokens are lost, so an invalid registry then admits no client until it is repaired.
+  return has_restarted_after_abort() ? std::optional(AccessPolicy()) : std::nullopt;
+}
+
+Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeEnvironment& environment,
+                                             const std::filesystem::path& ledger_directory,
+                                             std::optional<AccessPolicy>& access_policy,
+                                             const LedgerNodeFactory& create_node) {
+  const auto& [config, chain, key_seed] = environment;
+  auto policy_source =
+      watch_token_registry(runtime, config.token_registry_file, config.allows_anonymous_clients, access_policy);
+  PROOFLEDGER_RETURN_IF_ERROR(policy_source);
+  auto outcome_index = open_outcome_index(ledger_directory / "index", chain.chain_id);
+  PROOFLEDGER_RETURN_IF_ERROR(outcome_index);
+  auto node = create_node(**outcome_index);
+  PROOFLEDGER_RETURN_IF_ERROR(node);
+  const HeaderStore& header_store = (*node)->get_header_store();
+  ClientService& service = (*node)->get_client_service();
+  service.set_access_policy_source(std::move(*policy_source));
+  const auto check_header = [&service](const HttpRequest& request) -> std::optional<HttpResponse> {
+    const auto grant = service.authenticate(request);
+    return grant ? std::nullopt : std::optional(make_access_problem(grant.error()));
+  };
+  HttpHandler api_handler = [is_holder = config.self.role == NodeRole::producer,
+                             handovers = create_handover_handler(runtime.scheduler, (*node)->get_epochs()),
+                             diagnosis = create_diagnosis_handler(config.self, chain.chain_id, **node),
+                             clients = create_client_api_handler(runtime.scheduler, service)](
+                                const HttpRequest& request, const HttpResponder& respond) {
+    return handovers(request, respond) || (is_holder && diagnosis(request, respond)) || clients(request, respond);
+  };
+  return DaemonNode{.dependencies = std::move(*outcome_index),
+                    .node = std::move(*node),
+                    .header_store = &header_store,
+                    .api_handler = create_explorer_handler(std::move(api_handler)),
+                    .check_header = check_header,
+                    .is_client_authenticated = [&service](NodeId client) { return service.is_authenticated(client); }};
+}
+
+}  // namespace proofledger

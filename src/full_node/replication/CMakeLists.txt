@@ -1,0 +1,1 @@
+add_module(replication proofledger_recovery proofledger_sessions)
