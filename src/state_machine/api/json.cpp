@@ -471,6 +471,14 @@ Result<AccountProofAnswer> read_account_proof_json(const json::value& json) {
   return read_json<AccountProofAnswer>(json, "account_proof");
 }
 
+Result<AccountProof> read_state_proof_json(const json::value& json) {
+  return read_json<AccountProof>(json, "proof");
+}
+
+Result<FinalityProof> read_finality_json(const json::value& json) {
+  return read_json<FinalityProof>(json, "finality");
+}
+
 Result<IdProof> read_id_proof_json(const json::value& json) {
   return read_json<IdProof>(json, "id_proof");
 }

@@ -23,6 +23,8 @@ boost::json::value to_json(const std::vector<Handover>& handovers);
 Result<Transaction> parse_transaction_json(std::string_view text);
 Result<Receipt> read_receipt_json(const boost::json::value& json);
 Result<AccountProofAnswer> read_account_proof_json(const boost::json::value& json);
+Result<AccountProof> read_state_proof_json(const boost::json::value& json);
+Result<FinalityProof> read_finality_json(const boost::json::value& json);
 Result<IdProof> read_id_proof_json(const boost::json::value& json);
 
 /// Verifies against the genesis alone.

@@ -86,14 +86,10 @@ Result<std::unique_ptr<ConnectionLoad>> ConnectionLoad::open(const ChainContext&
     return make_error("connect_failed", "the descriptor limit (RLIMIT_NOFILE) allows {} connections instead of {}",
                       get_inbound_descriptor_limit(), total_count);
   }
-  std::vector<HttpEndpoint> endpoints;
-  for (const std::string& url : targets.urls) {
-    auto endpoint = resolve_endpoint(url);
-    PROOFLEDGER_RETURN_IF_ERROR(endpoint);
-    endpoints.push_back(std::move(*endpoint));
-  }
+  auto endpoints = resolve_endpoints(targets.urls);
+  PROOFLEDGER_RETURN_IF_ERROR(endpoints);
   auto load =
-      std::make_unique<ThreadedConnectionLoad>(chain, std::move(endpoints), targets.credentials, options,
+      std::make_unique<ThreadedConnectionLoad>(chain, std::move(*endpoints), targets.credentials, options,
                                                list_first_recipients(wallet_count, seed, options.subscription_count));
   if (load->wait_for_completion(connect_timeout)) return load;
   return make_error("connect_failed", "not all {} connections opened within {} s: {}", total_count,

@@ -20,8 +20,6 @@ void bind_loopback_source(TcpSocket& socket, size_t index, SystemErrorCode& erro
   std::ignore = socket.bind({source, 0}, error);
 }
 
-}  // namespace
-
 Result<HttpEndpoint> resolve_endpoint(std::string_view url) {
   const auto authority = parse_host_and_port(url.substr(url.find("//") + 2));
   PROOFLEDGER_RETURN_IF_ERROR(authority);
@@ -30,6 +28,18 @@ Result<HttpEndpoint> resolve_endpoint(std::string_view url) {
   const auto results = tcp::resolver(context).resolve(authority->host, std::to_string(authority->port), error);
   if (error) return make_error("connect_failed", "cannot resolve {}: {}", url, error.message());
   return HttpEndpoint{authority->host, results.begin()->endpoint()};
+}
+
+}  // namespace
+
+Result<std::vector<HttpEndpoint>> resolve_endpoints(std::span<const std::string> urls) {
+  std::vector<HttpEndpoint> endpoints;
+  for (const std::string& url : urls) {
+    auto endpoint = resolve_endpoint(url);
+    PROOFLEDGER_RETURN_IF_ERROR(endpoint);
+    endpoints.push_back(std::move(*endpoint));
+  }
+  return endpoints;
 }
 
 void HttpConnection::connect_to(const HttpEndpoint& endpoint, std::string_view target) {

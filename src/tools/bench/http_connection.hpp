@@ -15,8 +15,8 @@ struct HttpEndpoint {
   asio::ip::tcp::endpoint address;
 };
 
-/// Resolves a base URL, and blocks meanwhile.
-Result<HttpEndpoint> resolve_endpoint(std::string_view url);
+/// Resolves base URLs, and blocks meanwhile.
+Result<std::vector<HttpEndpoint>> resolve_endpoints(std::span<const std::string> urls);
 
 /// A client's connection, which has one request at a time, and can reconnect with its TLS ticket. It is used on the
 /// thread of its loop, and destroyed after that loop has shut down.
@@ -28,7 +28,8 @@ class HttpConnection {
 
   /// Opens the connection, and sends a GET request for `target`.
   void connect_to(const HttpEndpoint& endpoint, std::string_view target);
-  /// Sends a POST request. The previous response must be complete.
+  // For these two, the previous response must be complete.
+  void send_get(std::string_view target) { send_request("GET", target, ""); }
   void post_json(std::string_view target, std::string_view body) { send_request("POST", target, body); }
   /// Calls handle_close(), unless the connection is closed already.
   void close();

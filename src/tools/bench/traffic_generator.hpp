@@ -24,6 +24,8 @@ class TrafficGenerator {
   /// `wallet_count` is at least 2. Amounts are uniform from 1 to `amount_limit`.
   TrafficGenerator(uint32_t wallet_count, Amount amount_limit, uint64_t seed);
 
+  /// Gives a copy its own draws, among the same busy wallets.
+  void reseed_draws(uint64_t index) { generator_.seed(generator_() + index); }
   /// Leaves the nonce and the currency 0.
   PlannedTransfer draw_transfer();
   /// Returns a transfer of the bulk wallet, which is no part of the reference traffic.

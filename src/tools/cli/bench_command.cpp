@@ -4,6 +4,7 @@
 
 #include "base/parallel.hpp"
 #include "bench/load_run.hpp"
+#include "bench/read_load.hpp"
 #include "bench/report_json.hpp"
 #include "bench/trace_replay.hpp"
 #include "cli/bench_report_file.hpp"
@@ -43,6 +44,8 @@ struct BenchOptions {
   uint32_t exchange_interval = 0;
   std::string protocol = "binary";
   ConnectionLoadOptions connections;
+  ReadLoadOptions reads;
+  std::string read_kind = "balance";
   std::vector<std::string> http_nodes;
   std::string key_form = "none";
   std::optional<uint64_t> start_time_ms;
@@ -84,6 +87,24 @@ Result<CommandOutput> complete_report(BenchReport report, boost::json::object pa
   return publish_report(report, parameters, options.report_file);
 }
 
+/// Returns null without --read-rate. The reads start with the first progress report that has a transfer.
+Result<std::shared_ptr<ReadLoad>> attach_reads(const BenchOptions& options, const LoadOptions& load,
+                                               BenchContext& context) {
+  if (options.reads.rate == 0) return nullptr;
+  ReadLoadOptions read_options = options.reads;
+  read_options.kind =
+      static_cast<ReadKind>(std::ranges::find(read_kind_names, options.read_kind) - read_kind_names.begin());
+  auto opened = ReadLoad::open(context.get_first_client().get_chain(), context.http_targets, read_options,
+                               context.wallet_count, load.seed);
+  PROOFLEDGER_RETURN_IF_ERROR(opened);
+  const std::shared_ptr<ReadLoad> reads = std::move(*opened);
+  context.on_progress = [reads, duration = Duration(load.second_count * 1s)](const BenchProgress& progress) {
+    if (progress.sent_count > 0) reads->start_reads(std::max<Duration>(duration - (progress.elapsed / 1s * 1s), 1s));
+    print_progress(progress);
+  };
+  return reads;
+}
+
 Result<CommandOutput> run_generated_load(const BenchOptions& options, BenchContext context) {
   // 53 bits, so that every JSON parser reads the reported seed exactly.
   LoadOptions load{.rate = options.rate,
@@ -104,6 +125,9 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, BenchConte
     PROOFLEDGER_RETURN_IF_ERROR(connections);
     context.connections = std::move(*connections);
   }
+  const auto reads = attach_reads(options, load, context);
+  PROOFLEDGER_RETURN_IF_ERROR(reads);
+  if (options.protocol != "http") context.http_targets = {};
   auto report = run_load(context, load);
   PROOFLEDGER_RETURN_IF_ERROR(report);
   auto output =
@@ -126,6 +150,12 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, BenchConte
                        {"shard_index", load.shard.index},
                        {"shard_count", load.shard.count}},
                       options, context);
+  if (output && *reads) {
+    (*reads)->start_reads(1s);
+    ReadLoadResult result = (*reads)->finish_reads();
+    output->is_success &= result.is_complete;
+    output->json["reads"] = std::move(result.report);
+  }
   if (output && context.connections) {
     output->is_success &= context.connections->wait_for_completion(context.stall_timeout);
     output->json["connections"] = context.connections->format_report();
@@ -209,14 +239,17 @@ Result<HttpCredentials> load_http_credentials(const ConnectionOptions& connectio
       .map([&](HttpsContext context) { return HttpCredentials{std::move(context), token}; });
 }
 
-/// Returns no URLs for the binary protocol.
+/// Returns no URLs if nothing uses HTTP.
 Result<HttpTargets> find_http_targets(const BenchOptions& options) {
-  if (options.protocol != "http") {
-    if (options.connections.connection_count == 0 && options.http_nodes.empty()) return HttpTargets{};
+  const bool uses_http = options.protocol == "http" || options.reads.rate > 0;
+  if ((options.protocol != "http" && options.connections.connection_count > 0) ||
+      (!uses_http && !options.http_nodes.empty())) {
     return make_error(usage_error_code, "--connections and --http-nodes need --protocol http");
   }
+  if (!uses_http) return HttpTargets{};
+  const std::string_view option_name = options.protocol == "http" ? "--protocol http" : "--read-rate";
   if (options.connection.cluster_directory.empty())
-    return make_error(usage_error_code, "--protocol http needs --cluster");
+    return make_error(usage_error_code, "{} needs --cluster", option_name);
   const auto cluster = load_cluster(options.connection.cluster_directory);
   PROOFLEDGER_RETURN_IF_ERROR(cluster);
   const auto credentials = load_http_credentials(options.connection, cluster->layout);
@@ -237,10 +270,11 @@ Result<HttpTargets> find_http_targets(const BenchOptions& options) {
                       options.http_nodes.size(), targets.urls.size());
   }
   if (targets.urls.empty()) {
-    return make_error(usage_error_code, "--protocol http needs a producer on this host, or on a host with public_http");
+    return make_error(usage_error_code, "{} needs a producer on this host, or on a host with public_http", option_name);
   }
   PROOFLEDGER_RETURN_IF_ERROR(remove_unusable_targets(targets));
-  std::cerr << fmt::format("submitting to {}\n", fmt::join(targets.urls, ", "));
+  std::cerr << fmt::format("{} {}\n", options.protocol == "http" ? "submitting to" : "reading from",
+                           fmt::join(targets.urls, ", "));
   return targets;
 }
 
@@ -309,7 +343,7 @@ void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* rat
 void add_http_options(CLI::App& command, BenchOptions& options) {
   command
       .add_option("--http-nodes", options.http_nodes,
-                  "Comma-separated nodes for --protocol http (default: all producers)")
+                  "Comma-separated nodes for --protocol http and --read-rate (default: all producers)")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("NAMES");
@@ -322,6 +356,19 @@ void add_http_options(CLI::App& command, BenchOptions& options) {
   add_integer_option(command, "--reconnect-at", options.connections.reconnect_second, 0, 86400,
                      "Second in which all connections close and open again")
       ->needs(connections);
+}
+
+void add_read_options(CLI::App& command, BenchOptions& options, CLI::Option* rate) {
+  CLI::Option* read_rate = add_integer_option(command, "--read-rate", options.reads.rate, 1, 1'000'000,
+                                              "Verified HTTP reads per second beside the transfers")
+                               ->needs(rate);
+  command.add_option("--read-kind", options.read_kind, "What to read (default: balance)")
+      ->check(CLI::IsMember(read_kind_names))
+      ->needs(read_rate);
+  command
+      .add_flag("--omit-known-finality", options.reads.omits_known_finality,
+                "Read balances without the certificate of a height that is verified already")
+      ->needs(read_rate);
 }
 
 void add_traffic_options(CLI::App& command, BenchOptions& options, CLI::Option* rate) {
@@ -369,6 +416,7 @@ void add_bench_command(CommandLine& command_line) {
   CLI::Option* rate = add_integer_option(command, "--rate", options->rate, 1, 5'000'000, "Transfers per second");
   add_load_options(command, *options, rate);
   add_http_options(command, *options);
+  add_read_options(command, *options, rate);
   add_traffic_options(command, *options, rate);
   CLI::Option* trace =
       command.add_option("--trace", options->trace_file, "Trace to replay")->type_name("CSV")->excludes(rate);

@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""Reads from one node of a local cluster over TLS, beside a load of transfers, and reports what the reads cost it."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from connection_benchmark import TOPOLOGY, read_thread_seconds
+from program import PROGRAM, run_command
+from sample_host import JsonObject
+
+
+def set_affinity(pid: int, cpus: set[int]) -> None:
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        os.sched_setaffinity(int(task.name), cpus)
+
+
+def measure_load(cluster: Path, node: JsonObject, options: argparse.Namespace, load: str) -> JsonObject:
+    """`load` is KIND:RATE or KIND:RATE:omit. The result has the CPU time of the whole load, with its transfers."""
+    kind, rate, *flags = load.split(":")
+    arguments = ["--rate", str(options.rate), "--seconds", str(options.seconds)]
+    if int(rate) > 0:
+        arguments += ["--read-rate", rate, "--read-kind", kind, "--http-nodes", node["name"]]
+        arguments += ["--omit-known-finality"] if flags == ["omit"] else []
+    initial_seconds = read_thread_seconds(node["pid"])
+    # The exit code is 1 if the node cannot serve the rate, which is a result too.
+    output = subprocess.run([PROGRAM, "bench", "--cluster", cluster, "--json", *arguments], stdout=subprocess.PIPE)
+    report = json.loads(output.stdout)
+    used_seconds = read_thread_seconds(node["pid"]) - initial_seconds
+    cores = {name: round(seconds / options.seconds, 2) for name, seconds in used_seconds.most_common(5)}
+    return {"load": load, "write_p99_ms": report["latency_ms"]["p99"], "unresolved": report["unresolved"],
+            "reads": report.get("reads"), "cores": round(used_seconds.total() / options.seconds, 2), "threads": cores}
+
+
+def measure_loads(cluster: Path, options: argparse.Namespace) -> list[JsonObject]:
+    leader = run_command("cluster", "status", "--cluster", cluster)["leader"]
+    nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
+    node = next(node for node in nodes if node["role"] == "producer" and node["name"] != leader)
+    if options.cpus:
+        cpus = sorted(os.sched_getaffinity(0))
+        for pid in (os.getpid(), *(other["pid"] for other in nodes)):
+            set_affinity(pid, set(cpus[:options.cpus] if pid == node["pid"] else cpus[options.cpus:]))
+    return [measure_load(cluster, node, options, load) for load in options.loads]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("loads", nargs="+", metavar="KIND:RATE[:omit]", help="run in turn; balance:0 has no reads")
+    parser.add_argument("--rate", type=int, default=150_000, help="transfers per second")
+    parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--wallets", type=int, default=40_000_000)
+    parser.add_argument("--cpus", type=int, help="reserve this many cores for the node")
+    parser.add_argument("--base-port", type=int)
+    options = parser.parse_args()
+
+    with tempfile.TemporaryDirectory(prefix="proofledger-benchmark-") as directory:
+        cluster, topology_file = Path(directory) / "cluster", Path(directory) / "topology.toml"
+        topology_file.write_text(TOPOLOGY)
+        run_command("genesis", "--cluster", cluster, "--topology", topology_file, "--wallets", options.wallets,
+                    *(("--base-port", options.base_port) if options.base_port else ()))
+        run_command("cluster", "up", "--cluster", cluster, "--host", "server")
+        try:
+            results = measure_loads(cluster, options)
+        finally:
+            run_command("cluster", "down", "--cluster", cluster)
+    for result in results:
+        print(json.dumps(result, separators=(",", ":")))
+    sys.exit(any("invalid_response" in (result["reads"] or {}).get("events", {}) for result in results))
+
+
+if __name__ == "__main__":
+    main()
