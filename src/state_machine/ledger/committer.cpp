@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <mutex>
+#include <shared_mutex>
 
 #include "base/assert.hpp"
 #include "ledger/block_progress.hpp"
@@ -27,6 +29,23 @@ struct TailBlock {
   /// Null until the outcomes are first needed. Its header is set when the block is committed.
   std::shared_ptr<CommittedBlock> committed;
   FinalizedTree::Update finalized_update;
+};
+
+/// A shared mutex whose readers cannot starve a writer.
+class WriterFirstMutex {
+ public:
+  std::unique_lock<std::shared_mutex> lock_for_write() {
+    const std::scoped_lock entry_lock(entry_mutex_);
+    return std::unique_lock(state_mutex_);
+  }
+  std::shared_lock<std::shared_mutex> lock_for_read() {
+    const std::scoped_lock entry_lock(entry_mutex_);
+    return std::shared_lock(state_mutex_);
+  }
+
+ private:
+  std::mutex entry_mutex_;
+  std::shared_mutex state_mutex_;
 };
 
 /// Moves its own copy of the accounts through the executor's results, and hashes only when a call needs a root.
@@ -56,7 +75,8 @@ class CursorCommitter final : public Committer {
     PROOFLEDGER_ASSERT(tail_.empty() && compute_initial_root() == header.state_root,
                        "the loaded accounts are not the state of height {}", header.height);
     PROOFLEDGER_ASSERT(!store_.get_registry().currencies.empty(), "the committer has no registry");
-    finalized_tree_.reset_roots(tree_);
+    finalized_tree_.reset_nodes(tree_);
+    finalized_registry_hash_ = hash_registry(store_.get_finalized_registry());
     finalized_header_ = header;
     committed_height_ = header.height;
     cursor_ = {header.height + 1, 0};
@@ -85,9 +105,13 @@ class CursorCommitter final : public Committer {
     move_cursor(std::max(cursor_, Position{height + 1, 0}));
     for (; finalized_header_.height < height; tail_.pop_front()) {
       const TailBlock& block = tail_.front();
+      const auto lock = mutex_.lock_for_write();
+      is_finalizing_ = true;
       store_.finalize(block.committed->header.height);
       finalized_tree_.apply_update(block.finalized_update);
       finalized_header_ = block.committed->header;
+      finalized_registry_hash_ = hash_registry(store_.get_finalized_registry());
+      is_finalizing_ = false;
     }
   }
 
@@ -145,7 +169,13 @@ class CursorCommitter final : public Committer {
     account.sections = make_sections(ids_.get_finalized_root(account_id));
     account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
     return {account_id, std::move(account), account_count, finalized_tree_.create_proof(store_, ids_, account_id),
-            hash_registry(store_.get_finalized_registry())};
+            finalized_registry_hash_};
+  }
+
+  std::optional<FinalAccountProof> try_prove_account(AccountId account_id, Nonce first_nonce) const override {
+    const auto lock = mutex_.lock_for_read();
+    if (is_finalizing_ || has_nonce_tree_in_group(account_id)) return std::nullopt;
+    return FinalAccountProof{finalized_header_.height, prove_finalized_account(account_id, first_nonce)};
   }
 
   IdProof prove_finalized_ids(AccountId account_id, std::span<const PaymentId> ids) const override {
@@ -159,6 +189,17 @@ class CursorCommitter final : public Committer {
 
  private:
   Height get_last_height() const { return finalized_header_.height + tail_.size(); }
+
+  bool has_nonce_tree_in_group(AccountId account_id) const {
+    const AccountId first_id = account_id - (account_id % FinalizedTree::group_size);
+    const uint32_t count = std::min(FinalizedTree::group_size, store_.get_finalized_account_count() - first_id);
+    for (uint32_t offset = 0; offset < count; ++offset) prefetch_address(&store_.get_record(first_id + offset));
+    for (uint32_t offset = 0; offset < count; ++offset) {
+      const UsedNonces* set = store_.get_nonce_table().find_set(store_.get_finalized_record(first_id + offset));
+      if (set != nullptr && !set->tree.is_empty()) return true;
+    }
+    return false;
+  }
 
   TailBlock& get_tail_block(Height height) {
     PROOFLEDGER_ASSERT(height > finalized_header_.height && height <= get_last_height(),
@@ -228,7 +269,7 @@ class CursorCommitter final : public Committer {
     const auto [begin, end] = std::minmax(index, cursor_.index);
     const ExecutedSpan executed = get_executed_span(*get_tail_block(cursor_.height).executed).get_subspan(begin, end);
     const uint32_t old_account_count = store_.get_account_count();
-    if (index > cursor_.index) {
+    if (const auto lock = mutex_.lock_for_write(); index > cursor_.index) {
       store_.apply(executed);
     } else {
       store_.revert(executed);
@@ -258,6 +299,11 @@ class CursorCommitter final : public Committer {
     });
   }
 
+  /// Held for each change of what try_prove_account() reads. Hashing needs no lock.
+  mutable WriterFirstMutex mutex_;
+  /// Stays set after an IdPageError, which leaves the finalized version between two heights.
+  bool is_finalizing_ = false;
+  std::optional<Hash> finalized_registry_hash_;
   IdTrieView ids_;
   /// Its current version is the state at cursor_.
   AccountStore store_{ids_};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/account_prover.hpp"
 #include "ledger/executor.hpp"
 #include "ledger/id_proof.hpp"
 #include "ledger/segment.hpp"
@@ -22,14 +23,14 @@ struct SegmentRange {
 
 /// The state tree. It follows the executor at a distance, using only ExecutedBlock values, so it can run on another
 /// thread. Its cursor moves to whichever position a call needs: forward in bulk, or backward at a cost proportional to
-/// the distance. Heights in calls are above the finalized height and at most the last appended one. Not thread-safe.
-class Committer {
+/// the distance. Heights in calls are above the finalized height and at most the last appended one. Not thread-safe,
+/// except as an AccountProver.
+class Committer : public AccountProver {
  public:
   /// Creates a committer without accounts or ids.
   static std::unique_ptr<Committer> create();
   /// `id_store` has the ids of the initial state. The committer adds those of the blocks that it finalizes.
   static std::unique_ptr<Committer> create(std::shared_ptr<IdStore> id_store);
-  virtual ~Committer() = default;
 
   /// Loads the next accounts of the initial state.
   virtual void append_accounts(std::span<const Account> accounts) = 0;

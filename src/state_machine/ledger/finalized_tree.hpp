@@ -4,29 +4,36 @@
 
 namespace proofledger {
 
-/// One level of the finalized state tree: the roots of its subtrees of 4,096 accounts. A proof rehashes one subtree
-/// from the finalized records, and the levels above from these roots, so no block logs the nodes that it overwrites.
+/// Some levels of the finalized state tree: every fourth from 4 to 16, and all above. A proof rehashes the 16 nodes
+/// below each of the first four. Blocks copy their changed nodes from the StateTree, so no node is hashed twice. See
+/// journal/decisions/ledger/proof-serving.md.
 class FinalizedTree {
  public:
-  static constexpr uint32_t subtree_level = 12;
+  static constexpr uint32_t group_depth = 4;
+  /// The accounts whose records a proof reads are aligned to this count.
+  static constexpr uint32_t group_size = uint32_t{1} << group_depth;
 
-  /// The subtree roots that one block changes.
+  /// The stored nodes that one block changes.
   struct Update {
-    size_t subtree_count = 0;
-    std::vector<std::pair<uint32_t, Hash>> changed_roots;
+    struct Level {
+      uint32_t level = 0;
+      size_t node_count = 0;
+      std::vector<std::pair<uint32_t, Hash>> changed_nodes;
+    };
+    std::vector<Level> levels;
   };
 
   /// `tree` is up to date with the state directly after `executed`.
   static Update create_update(const StateTree& tree, const ExecutedBlock& executed);
 
   /// Declares the state of the up-to-date `tree` finalized.
-  void reset_roots(const StateTree& tree);
+  void reset_nodes(const StateTree& tree);
   void apply_update(const Update& update);
   /// Returns the siblings of `account_id`. The finalized version of `store` is the state of the last applied update.
   std::vector<Hash> create_proof(const AccountStore& store, const IdTrieView& ids, AccountId account_id) const;
 
  private:
-  std::vector<Hash> subtree_roots_;
+  std::array<FlatArray<Hash>, StateTree::root_level + 1> levels_;
 };
 
 }  // namespace proofledger
