@@ -269,6 +269,10 @@ paths:
           in: query
           description: The proof omits neither this nonce nor the next 1,024 used ranges. The default is 0.
           schema: {$ref: "#/components/schemas/Uint64"}
+        - name: known_height
+          in: query
+          description: A height whose header the client has verified. A proof of that height comes without `finality`.
+          schema: {$ref: "#/components/schemas/Uint64"}
       responses:
         "200":
           description: Both states, each with its height, and the proof of the final one.
@@ -1528,7 +1532,15 @@ components:
         account_id: {$ref: "#/components/schemas/Uint32"}
         pending: {$ref: "#/components/schemas/AccountAtHeight"}
         final: {$ref: "#/components/schemas/AccountAtHeight"}
-        account_proof: {$ref: "#/components/schemas/FinalAccountProof"}
+        account_proof:
+          oneOf:
+            - {$ref: "#/components/schemas/FinalAccountProof"}
+            - description: For the state of `known_height`.
+              type: object
+              required: [proof]
+              additionalProperties: false
+              properties:
+                proof: {$ref: "#/components/schemas/AccountProof"}
     FinalAccountProof:
       description: Proves the account against the state root of the first header.
       type: object

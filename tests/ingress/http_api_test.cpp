@@ -208,15 +208,54 @@ TEST_F(HttpApiTest, AccountHasAPendingAndAProvenFinalBalance) {
   expect_problem(get("/v1/accounts/99", 404), "unknown_account", true);
 }
 
+TEST_F(HttpApiTest, AccountOmitsOnlyTheFinalityProofOfTheKnownHeight) {
+  commit_block({});
+  commit_block({make_transfer({.amount = 5})});
+  json::value expected = get("/v1/accounts/1", 200);
+  for (const char* height : {"1", "3"}) EXPECT_EQ(get("/v1/accounts/1", 200, {{"known_height", height}}), expected);
+  ASSERT_EQ(expected.at("account_proof").as_object().erase("finality"), 1U);
+  EXPECT_EQ(get("/v1/accounts/1", 200, {{"known_height", "2"}}), expected);
+}
+
+TEST_F(HttpApiTest, AccountBesideANonceTreeHasAProof) {
+  std::vector<Transaction> transfers;
+  for (Nonce nonce = 1; nonce < 200; nonce += 2) transfers.push_back(make_transfer({.nonce = nonce}));
+  commit_block(transfers);
+  ASSERT_FALSE(ledger.committer->try_prove_account(1, 0));
+  for (const char* path : {"/v1/accounts/0", "/v1/accounts/1"}) {
+    const AccountProofAnswer answer = read_account_proof_json(get(path, 200).at("account_proof")).value();
+    EXPECT_TRUE(verify_account_proof(answer.proof, answer.finality.headers.front().state_root));
+  }
+}
+
+TEST_F(HttpApiTest, AccountIsNotBelowABlockThatPrecedesItsConfirmation) {
+  commit_block({});
+  holds_confirmations = true;
+  send({"GET", "/v1/accounts/1"});
+  commit_block({make_transfer({.amount = 5})});
+  EXPECT_TRUE(responses.empty());
+  held_confirmations.at(0)(true);
+  run_for();
+  EXPECT_EQ(take_body(200).at_pointer("/final/balance"), "1000005");
+
+  send({"GET", "/v1/accounts/1"});
+  run_for();
+  held_confirmations.at(1)(false);
+  run_for();
+  expect_problem(take_body(503), "not_ready", true);
+}
+
 TEST_F(HttpApiTest, QueryThatStallsTimesOut) {
   commit_block({});
-  scheduler->pause_queue("query");
-  send({"GET", "/v1/accounts/1"});
-  run_for(10s);
-  expect_problem(take_body(503), "timeout", true);
-  scheduler->resume_queue("query");
-  run_for();
-  EXPECT_TRUE(responses.empty());
+  for (const auto& [path, queue] : {std::pair("/v1/registry", "query"), std::pair("/v1/accounts/1", "account-read")}) {
+    scheduler->pause_queue(queue);
+    send({"GET", path});
+    run_for(10s);
+    expect_problem(take_body(503), "timeout", true);
+    scheduler->resume_queue(queue);
+    run_for();
+    EXPECT_TRUE(responses.empty());
+  }
 }
 
 TEST_F(HttpApiTest, BadRequestsAreProblemsAndForeignPathsAreNotHandled) {

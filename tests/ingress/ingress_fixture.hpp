@@ -187,6 +187,9 @@ class IngressTest : public testing::Test, private IngressHost {
   std::shared_ptr<const IdStore> get_id_store() const override { return ledger.id_store; }
   void prove_account(AccountId account_id, Nonce first_nonce,
                      std::function<void(std::optional<AccountProof>)> on_done) override;
+  void share_prover(std::function<void(AccountProverPtr)> on_done) override {
+    on_done({AccountProverPtr(), ledger.committer.get()});
+  }
   void prove_ids(AccountId account_id, std::vector<PaymentId> ids,
                  std::function<void(std::optional<IdProof>)> on_done) override;
   void report_conflict(const FinalityProof& finality) override { conflict_reports.push_back(finality); }

@@ -6,9 +6,13 @@
 namespace proofledger {
 
 std::string format_hex(ByteSpan bytes) {
-  std::string text;
-  text.reserve(2 * bytes.size());
-  boost::algorithm::hex_lower(bytes.begin(), bytes.end(), std::back_inserter(text));
+  constexpr std::string_view digits = "0123456789abcdef";
+  std::string text(2 * bytes.size(), '0');
+  char* output = text.data();
+  for (const uint8_t byte : bytes) {
+    *output++ = digits[byte / 16];
+    *output++ = digits[byte % 16];
+  }
   return text;
 }
 

@@ -3,9 +3,11 @@
 #include <boost/algorithm/string/split.hpp>
 
 #include "access/http_authentication.hpp"
+#include "http_api/account_endpoint.hpp"
 #include "http_api/http_queries.hpp"
 #include "http_api/http_responses.hpp"
 #include "http_api/http_submissions.hpp"
+#include "http_api/known_block.hpp"
 #include "http_api/subscription_hub.hpp"
 
 namespace proofledger {
@@ -26,6 +28,7 @@ struct Route {
   /// "*" matches any one segment.
   std::string_view pattern;
   RouteKind kind;
+  /// Null for the route of AccountEndpoint.
   std::function<Status(const HttpExchangePtr&, HttpParameters&, const std::string& body)> start;
 };
 
@@ -42,7 +45,7 @@ std::vector<Route> list_routes(const std::shared_ptr<SubscriptionHub>& hub) {
       Route{"POST", "/v1/payments/status", RouteKind::bulk_read, get_payment_statuses},
       Route{"GET", "/v1/headers", RouteKind::bulk_read, get_headers},
       Route{"POST", "/v1/conflicts", RouteKind::submission, report_conflict},
-      Route{"GET", "/v1/accounts/*", RouteKind::lookup, get_account},
+      Route{"GET", "/v1/accounts/*", RouteKind::lookup, nullptr},
       Route{"GET", "/v1/accounts/*/statement", RouteKind::bulk_read, get_statement},
       Route{"GET", "/v1/registry", RouteKind::lookup, get_registry},
       Route{"GET", "/v1/outcomes", RouteKind::bulk_read, get_outcomes},
@@ -92,34 +95,18 @@ std::map<std::string, std::string> get_query(RouteKind kind, const HttpRequest& 
   return query;
 }
 
-/// A header that is pruned or unreadable contradicts nothing. One that is not final here may be lost, so it prevents a
-/// submission, but no read.
-Status check_known_block(const HeaderStore& header_store, RouteKind kind, const KnownBlock& block) {
-  const Height final_height = header_store.get_last_header().height;
-  if (block.height > final_height && (kind == RouteKind::submission || kind == RouteKind::batch)) {
-    return make_error("not_found", "known_block has height {}, but the final height is {}", block.height, final_height);
-  }
-  const Result<std::string> prefix = read_hash_prefix(header_store, block.height);
-  if (!prefix || *prefix == block.hash_prefix) return {};
-  return make_error("chain_mismatch", "the final header at height {} has the hash prefix {}, but known_block has {}",
-                    block.height, *prefix, block.hash_prefix);
-}
-
 void start_after_check(const Route& route, const HttpExchangePtr& exchange, const KnownBlock& known_block,
                        const HttpParameters& parameters, const std::string& body) {
-  exchange->run_on_worker(std::bind_front(check_known_block, std::cref(exchange->get_service().get_header_store()),
-                                          route.kind, known_block),
-                          [&route, exchange, parameters = parameters, body = body](const Status& status) mutable {
-                            if (!status) {
-                              return exchange->finish([error = status.error()] {
-                                const bool is_retryable = error.code == "not_found";
-                                return make_problem_response(is_retryable ? 404 : 409, error, is_retryable);
-                              });
-                            }
-                            if (const Status start_status = route.start(exchange, parameters, body); !start_status) {
-                              exchange->reject_request(start_status.error());
-                            }
-                          });
+  const bool is_submission = route.kind == RouteKind::submission || route.kind == RouteKind::batch;
+  exchange->run_on_worker(
+      std::bind_front(check_known_block, std::cref(exchange->get_service().get_header_store()), known_block,
+                      is_submission),
+      [&route, exchange, parameters = parameters, body = body](const std::optional<HttpResponse>& problem) mutable {
+        if (problem) return exchange->finish([problem] { return *problem; });
+        if (const Status start_status = route.start(exchange, parameters, body); !start_status) {
+          exchange->reject_request(start_status.error());
+        }
+      });
 }
 
 class ClientApi {
@@ -159,6 +146,10 @@ class ClientApi {
       problem.headers["Allow"] = route.method;
       return problem;
     }
+    if (route.start == nullptr) {
+      const Status status = accounts_->start_read(*grant, parameters, responder);
+      return status ? std::nullopt : std::optional(make_problem_response(400, status.error(), false));
+    }
     if (route.kind == RouteKind::submission && request.body.size() > single_body_size_max) {
       return make_problem_response(
           413, {"body_too_large", fmt::format("the body exceeds {} bytes", single_body_size_max)}, false);
@@ -179,6 +170,7 @@ class ClientApi {
 
   Scheduler& scheduler_;
   ClientService& service_;
+  std::shared_ptr<AccountEndpoint> accounts_ = std::make_shared<AccountEndpoint>(scheduler_, service_);
   /// By RouteKind.
   std::array<HttpWorkers, 5> workers_;
   std::vector<Route> routes_;

@@ -7,12 +7,15 @@
 namespace proofledger {
 namespace {
 
-constexpr Duration query_timeout = 10s;
 constexpr Duration quota_retry_interval = 50ms;
 /// Estimates the size of a response in memory, or as JSON, from that of its binary encoding.
 constexpr size_t decoded_size_factor = 2;
 
 }  // namespace
+
+QueryError make_query_timeout_error() {
+  return {"timeout", fmt::format("the query took longer than {} ms", query_timeout / 1ms), true};
+}
 
 HttpExchange::HttpExchange(Dependencies dependencies, std::string quota_owner)
     : dependencies_(std::move(dependencies)), quota_owner_(std::move(quota_owner)) {}
@@ -78,7 +81,7 @@ void HttpExchange::send_query(Query query, std::function<void(const Answer&)> on
   }
   schedule(query_timeout, [this, request_id] {
     if (!answer_handlers_.contains(request_id)) return;
-    finish_with_error({"timeout", fmt::format("the query took longer than {} ms", query_timeout / 1ms), true});
+    finish_with_error(make_query_timeout_error());
   });
   send_request(QueryRequest{request_id, std::move(query)});
 }

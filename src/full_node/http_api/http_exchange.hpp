@@ -7,6 +7,8 @@
 namespace proofledger {
 
 inline constexpr const char* event_stream_type = "text/event-stream";
+inline constexpr Duration query_timeout = 10s;
+QueryError make_query_timeout_error();
 
 /// What the requests of one kind share: threads for JSON, and a limit on the memory of unfinished requests.
 struct HttpWorkers {

@@ -121,19 +121,6 @@ Status get_transaction_statuses(const HttpExchangePtr& exchange, HttpParameters&
   return {};
 }
 
-Status get_account(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
-  const AccountId account_id = parameters.take_path_account_id("account id");
-  const Nonce first_nonce = parameters.take_number("first_nonce").value_or(0);
-  PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  // The executed state is read second, so that it is never older than the proof.
-  run_query<AccountProofAnswer>(*exchange, AccountProofQuery{account_id, first_nonce},
-                                [&exchange = *exchange, account_id](const AccountProofAnswer& finalized) {
-                                  respond_to_query<AccountsAnswer>(exchange, AccountsQuery{{account_id}},
-                                                                   std::bind_front(make_account_response, finalized));
-                                });
-  return {};
-}
-
 Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
   const std::optional<Hash> challenge = parameters.take_challenge();
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());

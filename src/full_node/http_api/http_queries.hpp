@@ -9,7 +9,6 @@ namespace proofledger {
 
 Status get_transaction(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_transaction_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
-Status get_account(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_payment(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_payment_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);

@@ -252,12 +252,6 @@ BatchResult make_statuses_result(std::span<const StatusRequest> requests, const 
   return result;
 }
 
-json::object make_account_state(Height height, const Account& account) {
-  json::object state = to_json(account).as_object();
-  state["height"] = height;
-  return state;
-}
-
 HttpResponse make_refusal_response(const Refusal& refusal, std::string_view pruned_hint) {
   const Error error{ErrorCode::from_name(get_refusal_name(refusal.reason)),
                     fmt::format("{}: {}", format_transaction_key(refusal.key), get_refusal_detail(refusal.reason))};
@@ -405,14 +399,6 @@ HttpResponse make_registry_response(const RegistryAnswer& answer) {
 
 HttpResponse make_head_response(const HeadAnswer& answer) {
   return make_json_response(200, to_json(answer).as_object());
-}
-
-HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed) {
-  return make_json_response(
-      200, {{"account_id", finalized.proof.account_id},
-            {"pending", make_account_state(executed.executed_height, executed.accounts.front().value())},
-            {"final", make_account_state(finalized.finality.headers.front().height, finalized.proof.account)},
-            {"account_proof", to_json(finalized)}});
 }
 
 }  // namespace proofledger

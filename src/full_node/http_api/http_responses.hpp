@@ -38,6 +38,5 @@ HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& a
 HttpResponse make_registry_response(const RegistryAnswer& answer);
 HttpResponse make_head_response(const HeadAnswer& answer);
 /// `executed` has the one account that `finalized` proves.
-HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed);
 
 }  // namespace proofledger

@@ -5,6 +5,7 @@
 #include "admission/admission.hpp"
 #include "ingress/chain_activity.hpp"
 #include "ingress/request_gate.hpp"
+#include "queries/account_reader.hpp"
 #include "queries/block_feed.hpp"
 #include "queries/query_server.hpp"
 
@@ -37,8 +38,8 @@ class ClientServiceImplementation final : public ClientService {
         lookup_(dependencies, sessions_, reader_, index_writer_),
         delivery_(dependencies, sessions_, lookup_),
         admission_(dependencies, sessions_, delivery_),
-        queries_(dependencies, sessions_, reader_, lookup_,
-                 std::bind_front(&RequestGate::charge_transactions, &gate_)) {}
+        queries_(dependencies, sessions_, reader_, lookup_, std::bind_front(&RequestGate::charge_transactions, &gate_)),
+        accounts_(dependencies, sessions_.get_query_budget()) {}
 
   void on_connected(NodeId peer) override { gate_.open_remote_session(peer); }
   void on_disconnected(NodeId peer) override { sessions_.close_session(peer); }
@@ -69,6 +70,11 @@ class ClientServiceImplementation final : public ClientService {
   }
 
   OutcomeFeed& get_outcome_feed() override { return feed_; }
+  void read_account(AccountRead read) override {
+    std::optional<QueryError> error = gate_.check_query(*read.grant, read.query);
+    error ? accounts_.refuse_read(std::move(read), std::move(*error)) : accounts_.add_read(std::move(read));
+  }
+
   const HeaderStore& get_header_store() const override { return reader_.get_stores().header_store; }
   const Hash& get_chain_id() const override { return chain_id_; }
   std::string get_pruned_hint() const override { return reader_.get_stores().header_store.get_pruned_hint(); }
@@ -153,6 +159,7 @@ class ClientServiceImplementation final : public ClientService {
     delivery_.add_status(status);
     admission_.add_status(status);
     queries_.add_status(status);
+    accounts_.add_status(status);
   }
 
  private:
@@ -169,6 +176,7 @@ class ClientServiceImplementation final : public ClientService {
   ReceiptDelivery delivery_;
   Admission admission_;
   QueryServer queries_;
+  AccountReader accounts_;
 };
 
 }  // namespace

@@ -81,7 +81,10 @@ std::optional<QueryError> RequestGate::check_query(NodeId client, const Query& q
   if (std::holds_alternative<StatusQuery>(query)) return {};
   const Result<GrantPtr>& identity = sessions_.get_identity(client).grant;
   if (!identity) return QueryError{identity.error().code, identity.error().message};
-  const AccessGrant& grant = **identity;
+  return check_query(**identity, query);
+}
+
+std::optional<QueryError> RequestGate::check_query(const AccessGrant& grant, const Query& query) {
   const QueryScope scope = get_query_scope(query);
   if (const Status status = check_query_scope(grant, scope); !status) {
     return QueryError{status.error().code, status.error().message};

@@ -25,6 +25,7 @@ class RequestGate {
   void filter_transactions(NodeId client, std::vector<Transaction>& transactions);
   /// Returns the error that answers `query` if `client` may not send it now.
   std::optional<QueryError> check_query(NodeId client, const Query& query);
+  std::optional<QueryError> check_query(const AccessGrant& grant, const Query& query);
   /// Raises the charge of an admitted `query` to the number of transactions that it reads.
   void charge_transactions(NodeId client, const PaymentsQuery& query, size_t transaction_count);
 

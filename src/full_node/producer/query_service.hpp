@@ -86,6 +86,9 @@ class QueryService final : private IngressHost {
                      std::function<void(std::optional<AccountProof>)> on_done) override {
     pipeline_.prove_finalized_account(account_id, first_nonce, std::move(on_done));
   }
+  void share_prover(std::function<void(AccountProverPtr)> on_done) override {
+    pipeline_.share_prover(std::move(on_done));
+  }
   void prove_ids(AccountId account_id, std::vector<PaymentId> ids,
                  std::function<void(std::optional<IdProof>)> on_done) override {
     pipeline_.prove_finalized_ids(account_id, std::move(ids), std::move(on_done));

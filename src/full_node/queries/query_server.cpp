@@ -3,6 +3,7 @@
 #include "ids/id_store.hpp"
 #include "ledger/nonce_growth.hpp"
 #include "queries/posting_currencies.hpp"
+#include "queries/state_checks.hpp"
 #include "sessions/nonce_state.hpp"
 
 namespace proofledger {
@@ -31,27 +32,13 @@ QueryError make_not_final_error(Height height, Height finalized_height) {
   return make_retryable_error("not_found", "height {} is above the finalized height {}", height, finalized_height);
 }
 
-QueryError make_unknown_account_error(AccountId account_id, Height height) {
-  return make_retryable_error("unknown_account", "account {} does not exist at finalized height {}", account_id,
-                              height);
-}
-
 QueryError make_genesis_height_error() {
   return {"invalid_query", "height is 0, expected at least 1: the genesis has no data and no certificate"};
-}
-
-QueryError make_no_certificate_error() {
-  return make_retryable_error("not_ready", "the finalized height is 0, which has no certificate");
 }
 
 QueryError make_key_count_error(std::string_view field_name, size_t count) {
   return {"invalid_query",
           fmt::format("{} has {} entries, expected at most {}", field_name, count, lookup_key_count_max)};
-}
-
-QueryError make_unconfirmed_error(const Executor& executor) {
-  return make_retryable_error("not_ready", "too few holders confirm that finalized height {} is current",
-                              executor.get_finalized_height());
 }
 
 /// Returns true if no later block changes the answer, so that an old state gives it too.
@@ -210,10 +197,7 @@ void QueryServer::add_status(NodeStatus& status) const {
 }
 
 std::optional<QueryError> QueryServer::find_obstacle(NodeId client) const {
-  if (!dependencies_.host.has_caught_up()) {
-    return make_retryable_error("not_ready", "the producer is catching up, at finalized height {}",
-                                dependencies_.host.get_executor().get_finalized_height());
-  }
+  if (auto error = check_caught_up(dependencies_.host)) return error;
   if (!sessions_.is_open(client) || sessions_.is_congested(client)) {
     return make_retryable_error("overloaded", "the client has not read its earlier responses");
   }
@@ -277,7 +261,9 @@ void QueryServer::look_up_payments(const Ticket& ticket, const PaymentsQuery& qu
   };
   if (input.proven_ids.empty()) return read_receipts(std::nullopt);
   if (height == 0) return finish_query(ticket, make_no_certificate_error());
-  if (auto error = check_proof_privacy(ticket.client, query.account_id)) return finish_query(ticket, std::move(*error));
+  if (auto error = check_proof_privacy(executor, get_grant(ticket.client), query.account_id)) {
+    return finish_query(ticket, std::move(*error));
+  }
   dependencies_.host.prove_ids(query.account_id, std::move(input.proven_ids),
                                [this, ticket, read_receipts = std::move(read_receipts)](std::optional<IdProof> proof) {
                                  proof ? read_receipts(std::move(proof))
@@ -403,28 +389,16 @@ Answer QueryServer::read_accounts(const AccountsQuery& query) const {
   return answer;
 }
 
-std::optional<QueryError> QueryServer::check_proof_privacy(NodeId client, AccountId account_id) const {
+const AccessGrant& QueryServer::get_grant(NodeId client) const {
+  static const AccessGrant empty_grant;
   const Result<GrantPtr>& grant = sessions_.get_identity(client).grant;
-  if (grant && (*grant)->can_read_all()) return {};
-  const std::optional<AccountId> exposed_id = dependencies_.host.get_executor().find_exposed_account(account_id);
-  if (!exposed_id) return {};
-  return QueryError{"forbidden", fmt::format("the proof of account {} would expose account {}, which has no salt; the "
-                                             "operator must run `proofledger salt-accounts` once",
-                                             account_id, *exposed_id)};
+  return grant ? **grant : empty_grant;
 }
 
 void QueryServer::prove_account(const Ticket& ticket, const AccountProofQuery& query) {
-  const AccountId account_id = query.account_id;
-  const Executor& executor = dependencies_.host.get_executor();
-  const Height height = executor.get_finalized_height();
-  const auto account = executor.find_finalized_account(account_id);
-  if (!account) {
-    finish_query(ticket, make_unknown_account_error(account_id, height));
-  } else if (auto error = check_proof_privacy(ticket.client, account_id)) {
-    finish_query(ticket, std::move(*error));
-  } else {
-    send_state_proof(ticket, query, [](AccountProofAnswer answer) { return answer; });
-  }
+  auto error = check_account_proof(dependencies_.host.get_executor(), get_grant(ticket.client), query.account_id);
+  if (error) return finish_query(ticket, std::move(*error));
+  send_state_proof(ticket, query, [](AccountProofAnswer answer) { return answer; });
 }
 
 // The path of any account leads to the root of the account tree.

@@ -44,8 +44,7 @@ class QueryServer {
   void prefetch_and_start_query(NodeId client, const ConfirmedQuery& request);
   void start_query(NodeId client, const ConfirmedQuery& request);
   Answer read_accounts(const AccountsQuery& query) const;
-  /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.
-  std::optional<QueryError> check_proof_privacy(NodeId client, AccountId account_id) const;
+  const AccessGrant& get_grant(NodeId client) const;
   void prove_account(const Ticket& ticket, const AccountProofQuery& query);
   /// With `certificate`, the answer is a HeadAnswer.
   void prove_registry(const Ticket& ticket, const std::optional<ReadCertificate>& certificate);

@@ -10,6 +10,7 @@
 #include "net/http.hpp"
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
+#include "sessions/account_read.hpp"
 #include "sessions/local_session_events.hpp"
 #include "sessions/outcome_feed.hpp"
 #include "sessions/settings.hpp"
@@ -55,7 +56,9 @@ class IngressHost {
   /// if a page of ids cannot be read.
   virtual void prove_account(AccountId account_id, Nonce first_nonce,
                              std::function<void(std::optional<AccountProof>)> on_done) = 0;
-  /// The same for ids of an existing account.
+  /// See Pipeline::share_prover().
+  virtual void share_prover(std::function<void(AccountProverPtr)> on_done) = 0;
+  /// Like prove_account(), for ids of an existing account.
   virtual void prove_ids(AccountId account_id, std::vector<PaymentId> ids,
                          std::function<void(std::optional<IdProof>)> on_done) = 0;
   /// Reports that the stored copy of a final block is missing or corrupt.
@@ -110,6 +113,8 @@ class ClientService : public TransportHandler {
   virtual Result<GrantPtr> find_grant(NodeId client) = 0;
   /// Opens a session without a transport connection, for the HTTP API. End it with on_disconnected().
   virtual NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) = 0;
+  /// Checks the read against the scope and the quota of its grant, and serves it without a session.
+  virtual void read_account(AccountRead read) = 0;
   /// Returns the answer to a StatusQuery.
   virtual StatusAnswer get_heights() const = 0;
   virtual OutcomeFeed& get_outcome_feed() = 0;

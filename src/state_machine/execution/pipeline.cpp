@@ -186,6 +186,11 @@ void Pipeline::compute_checkpoint(Height height, uint32_t transaction_index, std
                  ignore_skipped_call(std::move(on_done)));
 }
 
+void Pipeline::share_prover(std::function<void(AccountProverPtr)> on_done) {
+  run_commit_job([this] { return AccountProverPtr(committer_); },
+                 [on_done = std::move(on_done)](const auto& prover) { on_done(prover.value_or(nullptr)); });
+}
+
 void Pipeline::prove_finalized_account(AccountId account_id, Nonce first_nonce,
                                        std::function<void(std::optional<AccountProof>)> on_done) {
   run_commit_job([=, this] { return committer_->prove_finalized_account(account_id, first_nonce); },

@@ -76,6 +76,9 @@ class Pipeline {
   // not if the call is skipped.
   void build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done);
   void compute_checkpoint(Height height, uint32_t transaction_index, std::function<void(Checkpoint)> on_done);
+  /// Passes a prover whose state is at least at the finalized height of this call. It must not be kept for long, and
+  /// is null if a page of ids cannot be read.
+  void share_prover(std::function<void(AccountProverPtr)> on_done);
   // The next three pass nothing to `on_done` if a page of ids cannot be read.
   void prove_finalized_account(AccountId account_id, Nonce first_nonce,
                                std::function<void(std::optional<AccountProof>)> on_done);
@@ -123,7 +126,7 @@ class Pipeline {
   JobQueue& commit_queue_;
   std::unique_ptr<Executor> executor_;
   /// Used only by jobs of commit_queue_.
-  std::unique_ptr<Committer> committer_;
+  std::shared_ptr<Committer> committer_;
   /// An IdPageError has left committer_ within a call. Used only by jobs of commit_queue_.
   bool has_committer_failed_ = false;
   std::shared_ptr<IdStore> id_store_;

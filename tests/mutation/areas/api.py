@@ -1,6 +1,8 @@
-from definitions import Mutation, Test
+from definitions import Mutation, Test, disable_condition
 
 MUTATIONS = [
+    disable_condition("account-read-unconfirmed", "src/full_node/queries/account_reader.cpp", "!is_confirmed",
+                      [Test("ingress_tests", "HttpApiTest.AccountIsNotBelowABlockThatPrecedesItsConfirmation")]),
     Mutation("stream-cursor-ignores-its-block", "src/full_node/http_api/stream_cursor.cpp",
              "*prefix == origin.hash_prefix",
              "true",
