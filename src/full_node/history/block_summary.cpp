@@ -56,6 +56,27 @@ std::vector<ChunkPosting> list_postings(const CommittedBlock& block) {
   return postings;
 }
 
+struct FilterKey {
+  size_t word_index = 0;
+  uint64_t mask = 0;
+};
+
+/// Selects three bits of one word. With 16 bits for each posting, about 1% of the absent accounts pass.
+FilterKey make_filter_key(AccountId account_id, size_t word_count) {
+  const uint64_t hash = account_id * uint64_t{0x9e3779b97f4a7c15};
+  const auto get_bit = [hash](unsigned shift) { return uint64_t{1} << ((hash >> shift) % 64); };
+  return {((hash >> 32) * word_count) >> 32, get_bit(14) | get_bit(20) | get_bit(26)};
+}
+
+std::vector<uint64_t> make_account_filter(std::span<const ChunkPosting> postings) {
+  std::vector<uint64_t> words((postings.size() + 3) / 4);
+  for (const ChunkPosting& posting : postings) {
+    const FilterKey key = make_filter_key(posting.account_id, words.size());
+    words[key.word_index] |= key.mask;
+  }
+  return words;
+}
+
 std::vector<ChunkOutline> list_chunk_outlines(const BlockOutcomes& outcomes) {
   std::vector<ChunkOutline> chunks;
   for (uint32_t index = 0; index < outcomes.records.size(); ++index) {
@@ -90,6 +111,8 @@ std::optional<ChunkLocation> BlockSummary::find_chunk(AccountId sender, Nonce no
 std::span<const ChunkPosting> BlockSummary::find_postings(AccountId account_id, const ChunkLocation& first,
                                                           Height last_height) const {
   if (height < first.height || height > last_height) return {};
+  const FilterKey key = make_filter_key(account_id, account_filter.size());
+  if (!account_filter.empty() && (account_filter[key.word_index] & key.mask) != key.mask) return {};
   const ChunkPosting first_posting{.account_id = account_id,
                                    .chunk_index = height == first.height ? first.chunk_index : 0};
   const auto begin = std::ranges::lower_bound(postings, first_posting.get_key(), {}, &ChunkPosting::get_key);
@@ -99,7 +122,8 @@ std::span<const ChunkPosting> BlockSummary::find_postings(AccountId account_id, 
 
 size_t BlockSummary::get_memory_size() const {
   return std::span(runs).size_bytes() + std::span(attempt_runs).size_bytes() + std::span(postings).size_bytes() +
-         std::span(outline.results.results).size_bytes() + std::span(outline.chunks).size_bytes();
+         std::span(outline.results.results).size_bytes() + std::span(outline.chunks).size_bytes() +
+         std::span(account_filter).size_bytes();
 }
 
 void IndexGap::add_block(const BlockSummary& block) {
@@ -122,12 +146,13 @@ BlockSummaryPtr summarize_block(const CommittedBlock& block) {
   if (!block.executed) {
     return std::make_shared<const BlockSummary>(BlockSummary{.height = block.header.height, .is_skipped = true});
   }
-  return std::make_shared<const BlockSummary>(
-      BlockSummary{.height = block.header.height,
-                   .runs = list_runs(block),
-                   .postings = list_postings(block),
-                   .outline = {.results = block.executed->results, .chunks = list_chunk_outlines(block.outcomes)},
-                   .attempt_runs = list_attempt_runs(block)});
+  BlockSummary summary{.height = block.header.height,
+                       .runs = list_runs(block),
+                       .postings = list_postings(block),
+                       .outline = {.results = block.executed->results, .chunks = list_chunk_outlines(block.outcomes)},
+                       .attempt_runs = list_attempt_runs(block)};
+  summary.account_filter = make_account_filter(summary.postings);
+  return std::make_shared<const BlockSummary>(std::move(summary));
 }
 
 std::optional<ChunkLocation> find_chunk(std::span<const BlockSummaryPtr> blocks, AccountId sender, Nonce nonce) {

@@ -72,6 +72,8 @@ struct BlockSummary {
   bool is_skipped = false;
   /// By ascending slot.
   std::vector<AttemptRun> attempt_runs;
+  /// A Bloom filter of the accounts in `postings`. A statement asks every buffered block, and few have its account.
+  std::vector<uint64_t> account_filter;
 
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const;
   /// Returns the postings of an account that are at or after `first`, and not above `last_height`.
