@@ -68,7 +68,7 @@ class NativeHost final : public Host, private Scheduler {
 
   Status serve_http(const std::string& address, const HttpLimits& limits, HttpHandler handler,
                     const HttpSecurity& security) override {
-    HttpServer::Options options{address, limits, security, static_cast<unsigned>(network_loops_.size())};
+    HttpServer::Options options{address, limits, security, 2 * static_cast<unsigned>(network_loops_.size())};
     options.limits.connection_count_max =
         std::min(limits.connection_count_max, get_inbound_descriptor_limit() - link_count_max_);
     if (options.limits.connection_count_max < limits.connection_count_max) {

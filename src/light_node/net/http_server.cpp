@@ -16,7 +16,7 @@ class ThreadedHttpServer final : public HttpServer {
         listener_loop_(loops_.empty() ? handler_loop : loops_.front()) {
     if (loops_.empty()) return;
     const auto post = std::bind_front(&EventLoop::post, &handler_loop);
-    context_.handshake_queue = &handshake_queue_.emplace("handshake", 2 * options.thread_count, post);
+    context_.handshake_queue = &handshake_queue_.emplace("handshake", options.thread_count, post);
     handshake_queue_->start_threads();
   }
   ~ThreadedHttpServer() override { shut_down(); }

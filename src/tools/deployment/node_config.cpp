@@ -127,6 +127,7 @@ std::string format_settings_tables(NodeRole role, const std::map<std::string, st
 std::string format_node_config(const Cluster& cluster, const NodePlan& node) {
   std::map<std::string, std::string> settings = cluster.settings;
   settings.emplace("ingress.verifier_thread_count", std::to_string(node.worker_thread_count));
+  settings.emplace("ingress.reader_thread_count", std::to_string(std::clamp(node.worker_thread_count, 2U, 8U)));
   settings.emplace("prover.thread_count", std::to_string(node.worker_thread_count));
   // A proposal costs each validator 3 ms of CPU, which the provers of its host then lack
   // (journal/measurements/one-machine.md).
