@@ -16,7 +16,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr uint64_t reads_per_second_per_thread = 10'000;
+constexpr uint64_t reads_per_second_per_thread = 7'000;
 /// The connections suffice for responses that take this long.
 constexpr Duration expected_latency_max = 50ms;
 constexpr size_t thread_connection_count_min = 16;
