@@ -46,6 +46,8 @@ meet they are asserted equal, which checks apply against revert continuously.
 | A second tree | 0.3 GiB, and twice the hashing (calculated) | A read |
 | **Keep level 12 of the finalized tree** | At most 0.35 MB a block, 24 MB (calculated) | 0.30-0.38 ms: rehash 4,096 finalized records, and the levels above the 9,766 subtree roots |
 
+[Serving proofs](proof-serving.md) has replaced this choice.
+
 ## Appending inside a segment
 
 The tree promotes an unpaired node instead of padding to a capacity. If a witness contains the last account, every

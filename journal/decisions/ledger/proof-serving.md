@@ -1,0 +1,54 @@
+# Serving balances with proofs
+
+**Problem.** A producer served 1,843 proven balances a second beside the peak. Each proof rehashed 4,096 records and the 9,766 roots above them on the commit thread, 0.27 ms at 40 million accounts.
+Each HTTP read also opened a session, waited for two confirmations, encoded and decoded two answers on the protocol thread, and formatted the certificate again on one thread.
+
+## Roofline
+
+At 100,000 reads a second, 8 cores less about 1.5 for the chain leave 65 µs a read.
+
+| Part | Floor | Why |
+|---|---|---|
+| Proof | About 1 µs | 26 siblings, of which about 10 miss the cache |
+| JSON | Under 1 µs | 3.5 KB, of which 1.7 KB are hexadecimal siblings |
+| TLS | 1 µs | AES-GCM at 4 GB/s |
+| Kernel | About 20 µs, measured here | `recv`, `send`, `epoll_ctl` and a wake-up for each request; on loopback `send` also runs the receiver's stack |
+| Network | 2.8 Gbit/s; 1.8 without the certificate | |
+
+So one request for each read is bound by the kernel and OpenSSL, once the proof is cheap.
+
+## The finalized tree
+
+| Option | Memory at 40 million | Cost for each transfer | Hashes for a proof | Verdict |
+|---|---|---|---|---|
+| Level 12 (before) | 0.3 MB | A copy of that level for each block | 18,000 | |
+| A second tree from level 2 | 0.6 GiB | About 20 copied nodes, held until finality | 6 | Too much memory, in the tail too |
+| Level 4, with the upper levels rehashed on demand | 0.15 GiB | 2 copied nodes | 31 | By calculation, one read a second at the peak would stall the commit thread for 25 ms each time |
+| **Levels 4, 8, 12, and all from 16** | 0.08 GiB | About 5 copied nodes | 72, in four SIMD calls | **Chosen** |
+
+Only the first and the last were built. `ledger_benchmark`, 40 million accounts, old and new side by side at a load average near 30:
+
+| | Before | After |
+|---|---|---|
+| Proof, cold, µs | 256, 287, 286 | 6.6, 8.3, 7.3 |
+| Commit, ns a transfer | 791, 855, 865 | 831, 972, 931 |
+| Finalization, ns a transfer | 24, 27, 26 | 41, 47, 49 |
+| State, GiB | 5.54 | 5.62 |
+
+The commit thread pays about a tenth more, with or without reads. The state was above 5 GiB before, and stays so.
+
+## Threads
+
+A truly immutable view needs a third copy of the records, or copy-on-write pages that random transfers would copy almost entirely. The committer already has the finalized version of every record, so readers share it under a
+lock that only the application of a block and its finalization take exclusively. Hashing, which is most of a commit, needs none. Each proof names the height that it was made for.
+
+Nonce trees cache their hashes inside nodes that versions share, which a first draft overlooked. A group of 16 accounts with such a tree is proven on the commit thread, one at a time.
+
+## The request
+
+`GET /v1/accounts/ID` opens no session. The protocol thread authenticates it, waits for one confirmation, and copies the executed account. Reader threads make the proof and the body in jobs of 64, and share the
+certificate's JSON. With `known_height` the body shrinks from 3,461 to 2,285 bytes.
+
+## Statements
+
+40% of a page was the binary search of every buffered block of the index. Each now has a Bloom filter of its accounts. What remains is the chunk of 64 transactions that is read, decoded and hashed for each entry.
