@@ -34,9 +34,10 @@ class RequestLimitTest(AccessTestCase):
                 self.assertNotEqual(self.get_status_code(path, token_file, body=body), 429)
 
     def test_later_query_of_a_request_waits_for_the_quota(self):
-        token_file, _ = self.issue_loaded_token("paced", queries_per_second=1)
+        token_file, _ = self.issue_loaded_token("paced", accounts="7-8", queries_per_second=1)
+        body = json.dumps({"payments": [{"account_id": account, "key": "invoice"} for account in (7, 8)]})
         start_time = time.monotonic()
-        self.assertEqual(self.get_status_code("/v1/accounts/7", token_file), 200)
+        self.assertEqual(self.get_status_code("/v1/payments/status", token_file, body=body), 200)
         self.assertGreaterEqual(time.monotonic() - start_time, 0.9)
 
     def test_long_poll_leaves_its_token_a_quota(self):

@@ -19,7 +19,7 @@ MUTATIONS = [
              "if (!(*grant)->can_read_all()) granted_accounts",
              "if (false) granted_accounts",
              [Test("ingress_tests", "HttpSubscriptionTest.SlowAndLateReadersGetEachOutcomeOfTheirTokensOnce")]),
-    Mutation("known-block-is-ignored", "src/full_node/http_api/http_api.cpp",
+    Mutation("known-block-is-ignored", "src/full_node/http_api/known_block.cpp",
              "*prefix == block.hash_prefix",
              "true",
              [Test("ingress_tests", "HttpHistoryTest.KnownBlockOfAnotherChainPreventsAdmission")]),
