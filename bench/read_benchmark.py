@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reads from one node of a local cluster over TLS, beside a load of transfers, and reports what the reads cost it."""
+"""Reads from the replica of a local cluster over TLS, beside a load of transfers, and reports what the reads cost it."""
 
 import argparse
 import json
@@ -37,9 +37,8 @@ def measure_load(cluster: Path, node: JsonObject, options: argparse.Namespace, l
 
 
 def measure_loads(cluster: Path, options: argparse.Namespace) -> list[JsonObject]:
-    leader = run_command("cluster", "status", "--cluster", cluster)["leader"]
     nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
-    node = next(node for node in nodes if node["role"] == "producer" and node["name"] != leader)
+    node = next(node for node in nodes if node["role"] == "replica")
     if options.cpus:
         cpus = sorted(os.sched_getaffinity(0))
         for pid in (os.getpid(), *(other["pid"] for other in nodes)):
@@ -59,7 +58,7 @@ def main() -> None:
 
     with tempfile.TemporaryDirectory(prefix="proofledger-benchmark-") as directory:
         cluster, topology_file = Path(directory) / "cluster", Path(directory) / "topology.toml"
-        topology_file.write_text(TOPOLOGY)
+        topology_file.write_text(TOPOLOGY.replace("core_count = 32", "core_count = 40\nreplica_count = 1"))
         run_command("genesis", "--cluster", cluster, "--topology", topology_file, "--wallets", options.wallets,
                     *(("--base-port", options.base_port) if options.base_port else ()))
         run_command("cluster", "up", "--cluster", cluster, "--host", "server")
