@@ -58,6 +58,20 @@ DeploymentBenchmark::DeploymentBenchmark(const DeploymentBenchmarkOptions& optio
     member.host.settings.charges_signatures = member.get_id().role == NodeRole::validator;
   get_network().add_observer(std::bind_front(&DeploymentBenchmark::record_message, this));
   wait_until_ready();
+  stop_offline_validators();
+}
+
+void DeploymentBenchmark::stop_offline_validators() {
+  std::multimap<std::pair<bool, uint64_t>, SimulatedHost*> hosts;
+  SeededRandom random(options_.seed);
+  for (uint32_t index = 0; index < options_.validator_count; ++index) {
+    SimulatedHost& host = get_simulator().get_host(make_validator_id(index));
+    hosts.emplace(std::pair(host.settings.site != options_.offline_site, random.draw_uint64()), &host);
+  }
+  for (auto host = hosts.begin(); hosts.size() * 100 > (100 - options_.offline_percent) * options_.validator_count;
+       host = hosts.erase(host)) {
+    host->second->crash();
+  }
 }
 
 HostList DeploymentBenchmark::list_site_servers(uint32_t site) {

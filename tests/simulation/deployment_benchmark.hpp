@@ -14,6 +14,9 @@ struct DeploymentBenchmarkOptions {
   WideAreaSettings wide_area{.site_profile = SiteProfile::regional, .has_home_links = true};
   /// Every tenth is a relay.
   uint32_t validator_count = 400;
+  /// The share of the validators that stops before the load: random ones, and those of `offline_site` first.
+  uint32_t offline_percent = 0;
+  std::optional<uint32_t> offline_site;
   /// One simulated transaction stands for this many transfers, and costs a prover as much as they do.
   uint32_t scale = 32;
   uint32_t transfers_per_second = 150'000;
@@ -85,6 +88,7 @@ class DeploymentBenchmark : public SimulatedCluster {
     uint64_t received_size = 0;
   };
 
+  void stop_offline_validators();
   void record_message(const SentMessage& message);
   StageTotals read_stage_totals();
   void add_stage_times(const StageTotals& initial_totals, DeploymentBenchmarkReport& report);

@@ -74,6 +74,10 @@ void add_load_options(CLI::App& app, DeploymentBenchmarkOptions& options) {
   app.add_option("--validators", options.validator_count, "Validators")->check(CLI::Range(4, 16384));
   app.add_option("--scale", options.scale, "Transfers that one transaction stands for")->check(CLI::Range(1, 1024));
   app.add_option("--rate", options.transfers_per_second, "Transfers per second")->check(CLI::Range(1024, 5'000'000));
+  app.add_option("--offline-percent", options.offline_percent, "Validators that stop before the load")
+      ->check(CLI::Range(0, 33));
+  app.add_option("--offline-site", options.offline_site, "Their site (default: random validators)")
+      ->check(CLI::Range(0U, site_count - 1));
   add_duration("--seconds", options.duration, 1, "Measured interval");
   add_duration("--warm-up-seconds", options.warm_up_duration, 0, "Load before the measured interval");
 }
