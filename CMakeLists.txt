@@ -28,7 +28,7 @@ endfunction()
 # Each module is one library and depends only on modules listed before it.
 set(client_module_directories "")
 add_module_group(foundations base crypto runtime)
-add_module_group(light_node chain proof storage membership overlay consensus net files node validator)
+add_module_group(light_node chain proof storage membership overlay consensus net files node validator aggregator)
 add_module_group(state_machine ids ledger ordering execution api)
 add_module_group(full_node history availability recovery backup prover proving
   access sessions queries admission ingress http_api diagnosis explorer replication producer replica)
@@ -53,7 +53,8 @@ endif()
 
 # Everything in bin/. The faulty node is a test program, so it exists only with BUILD_TESTING.
 add_custom_target(programs)
-foreach(program proofledger proofledger-producer proofledger-replica proofledger-prover proofledger-validator proofledger-faulty-node)
+foreach(program proofledger proofledger-producer proofledger-replica proofledger-prover proofledger-validator
+    proofledger-aggregator proofledger-faulty-node)
   if(TARGET ${program})
     add_dependencies(programs ${program})
   endif()

@@ -15,7 +15,7 @@ from program import run_command
 from sample_host import TIMELINE_INTERVAL_SECONDS, TIMELINE_NAMES, JsonObject
 
 STAGES = ("verification", "batching", "ordering", "custody", "proving", "certification", "finalization", "delivery")
-PEER_ROLES = ("producer", "prover", "validator", "client")
+PEER_ROLES = ("producer", "prover", "validator", "aggregator", "client")
 
 
 def merge_load_reports(report_files: list[Path]) -> JsonObject:

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
+#include "aggregator/aggregator.hpp"
 #include "modelled_link.hpp"
 #include "overlay/topology.hpp"
 #include "simulator/simulator.hpp"
@@ -21,10 +22,12 @@ constexpr Duration timeout = 120s;
 constexpr const char* csv_header =
     "validators,proof_kib,seed,p50_ms,p99_ms,unfinalized_blocks,views,votes_per_s,fetches_per_s,producer_out_mbit_s,"
     "producer_connections,relay_up_mbit_s,relay_up_max_mbit_s,validator_down_mbit_s,validator_signature_cpu_percent,"
-    "relay_signature_cpu_percent,round_mean_ms,round_max_ms,producer_in_mbit_s";
+    "relay_signature_cpu_percent,round_mean_ms,round_max_ms,producer_in_mbit_s,aggregator_out_mbit_s,"
+    "aggregator_signature_cpu_percent";
 
 struct Options {
   uint32_t validator_count = 4000;
+  uint32_t aggregator_count = 8;
   uint32_t proof_kib = 1;
   uint32_t offline_percent = 0;
   double loss_percent = 0;
@@ -50,6 +53,7 @@ TestChainOptions make_chain_options(const Options& options) {
   TestChainOptions chain_options{.producer_count = producer_count, .validator_count = options.validator_count};
   for (uint32_t index = 0; index < options.validator_count; index += validators_per_address)
     chain_options.relay_indexes.push_back(index);
+  chain_options.aggregator_count = options.aggregator_count;
   chain_options.proof_profile.proof_size = options.proof_kib * 1024;
   return chain_options;
 }
@@ -70,6 +74,7 @@ class FanOutRun {
     simulator_.get_network().default_link_settings.latency = {1us, 1us};
     for (uint32_t index = 0; index < producer_count; ++index) start_producer(index);
     for (uint32_t index = 0; index < options.validator_count; ++index) start_validator(index);
+    for (uint32_t index = 0; index < options.aggregator_count; ++index) start_aggregator(index);
   }
 
   void run_load() {
@@ -119,26 +124,31 @@ class FanOutRun {
   }
 
   void print_row() {
-    const Topology topology(chain_.get_context(), options_.settings.direct_fan_out != 0);
+    const Topology topology(chain_.get_context());
     std::vector<Usage> producers;
     std::vector<Usage> relays;
     std::vector<Usage> members;
+    std::vector<Usage> aggregators;
     uint64_t connection_count = 0;
     for (const auto& [node, rate] : rates_) {
       const bool is_producer = node.role == NodeRole::producer;
-      (is_producer ? producers : topology.is_relay(node) ? relays : members).push_back(rate);
+      std::vector<Usage>& others = node.role == NodeRole::aggregator ? aggregators : members;
+      (is_producer ? producers : topology.is_relay(node) ? relays : others).push_back(rate);
       if (is_producer) connection_count = std::max(connection_count, get_number(node, "subscriber_count"));
     }
     std::ranges::sort(latencies_);
-    fmt::print("{},{},{},{},{},{},{},{:.1f},{:.2f},{:.1f},{},{:.2f},{:.2f},{:.2f},{:.1f},{:.1f},{:.1f},{},{:.1f}\n",
-               options_.validator_count, options_.proof_kib, options_.seed, get_latency_ms(50), get_latency_ms(99),
-               ready_times_.size(), get_number(make_producer_id(observer_index), "view"),
-               get_mean(members, &Usage::vote_count), get_mean(members, &Usage::fetch_count),
-               get_maximum(producers, &Usage::sent_mbit), connection_count, get_mean(relays, &Usage::sent_mbit),
-               get_maximum(relays, &Usage::sent_mbit), get_mean(members, &Usage::received_mbit),
-               get_mean(members, &Usage::cpu_percent), get_mean(relays, &Usage::cpu_percent),
-               round_sum_ / 1.0ms / std::max(round_count_, 1U), round_max_ / 1ms,
-               get_maximum(producers, &Usage::received_mbit));
+    fmt::print(
+        "{},{},{},{},{},{},{},{:.1f},{:.2f},{:.1f},{},{:.2f},{:.2f},{:.2f},{:.1f},{:.1f},{:.1f},{},{:.1f},{:.0f},{:.0f}"
+        "\n",
+        options_.validator_count, options_.proof_kib, options_.seed, get_latency_ms(50), get_latency_ms(99),
+        ready_times_.size(), get_number(make_producer_id(observer_index), "view"),
+        get_mean(members, &Usage::vote_count), get_mean(members, &Usage::fetch_count),
+        get_maximum(producers, &Usage::sent_mbit), connection_count, get_mean(relays, &Usage::sent_mbit),
+        get_maximum(relays, &Usage::sent_mbit), get_mean(members, &Usage::received_mbit),
+        get_mean(members, &Usage::cpu_percent), get_mean(relays, &Usage::cpu_percent),
+        round_sum_ / 1.0ms / std::max(round_count_, 1U), round_max_ / 1ms,
+        get_maximum(producers, &Usage::received_mbit), get_maximum(aggregators, &Usage::sent_mbit),
+        get_maximum(aggregators, &Usage::cpu_percent));
   }
 
  private:
@@ -205,6 +215,16 @@ class FanOutRun {
     });
   }
 
+  void start_aggregator(uint32_t index) {
+    const NodeId node = make_aggregator_id(index);
+    add_host(node, {.up_mbit_per_second = 10'000, .down_mbit_per_second = 10'000})
+        .start([this, node](Runtime& runtime) {
+          return create_aggregator(runtime, chain_.get_context(),
+                                   {node.index, chain_.get_key_seed(node), "/data", options_.settings})
+              .value();
+        });
+  }
+
   /// Keeps only the attestations that the policy requires, as producers do, and splits the proof if the options say so.
   void shape_extension(ChainExtension& extension) const {
     if (options_.has_proof_per_block && extension.headers.size() <= extension_proof_count_max) {
@@ -218,7 +238,7 @@ class FanOutRun {
   uint64_t get_number(NodeId node, const std::string& name) const {
     const SimulatedHost& host = simulator_.get_host(node);
     NodeStatus status = node.role == NodeRole::producer ? host.get_node<FakeProducer>().get_status()
-                                                        : host.get_node<Validator>().get_status();
+                                                        : host.get_node<Node>().get_status();
     return status.numbers[name];
   }
 
@@ -318,7 +338,7 @@ class FanOutRun {
   Duration finality_gap_max_{};
 };
 
-/// Each key of the table [consensus] becomes an option, such as --direct_fan_out.
+/// Each key of the table [consensus] becomes an option, such as --redundant_push.
 void add_setting_options(CLI::App& app, ConsensusSettings& settings) {
   settings.visit_settings([&]<typename Value>(const std::string& name, Value& value, auto...) {
     app.add_option_function<uint32_t>("--" + name, [&value](uint32_t number) {
@@ -335,6 +355,7 @@ int run_benchmark(int argc, char** argv) {
   Options options;
   CLI::App app("Simulates finality with many validators");
   app.add_option("--validators", options.validator_count)->check(CLI::PositiveNumber);
+  app.add_option("--aggregators", options.aggregator_count)->check(CLI::Range(0UL, aggregator_count_max));
   app.add_option("--proof-kib", options.proof_kib)->check(CLI::Range(1, 1024));
   app.add_option("--offline-percent", options.offline_percent);
   app.add_option("--loss-percent", options.loss_percent);

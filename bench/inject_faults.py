@@ -47,12 +47,15 @@ def fetch_status(node: JsonObject) -> JsonObject:
 
 
 def list_domain(cluster: Path, producer_index: int) -> list[str]:
-    """Returns the names of the producers and provers in that producer's failure domain, as of the genesis."""
+    """Returns the names of the servers in that producer's failure domain, as of the genesis."""
     membership = json.loads((cluster / "genesis.json").read_text())["membership"]
     domains = [producer["failure_domain"] for producer in membership["producers"]]
     home_indexes = {f"producer-{index}": index for index in range(len(domains))}
     home_indexes |= {f"prover-{index}": prover["home_producer"] for index, prover in enumerate(membership["provers"])}
-    return [name for name, index in home_indexes.items() if domains[index] == domains[producer_index]]
+    node_domains = {name: domains[index] for name, index in home_indexes.items()}
+    for index, aggregator in enumerate(membership.get("aggregators", [])):
+        node_domains[f"aggregator-{index}"] = aggregator["failure_domain"]
+    return [name for name, domain in node_domains.items() if domain == domains[producer_index]]
 
 
 def select_victims(cluster: Path, victims: str) -> list[JsonObject]:

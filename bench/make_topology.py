@@ -32,7 +32,8 @@ def interleave_domains(numbers: list[int], domain_count: int) -> list[tuple[int,
 def plan_hosts(options: argparse.Namespace) -> list[tuple[int, dict[str, int]]]:
     hosts = [
         (number, {"failure_domain": domain, f"{role}_count": 1})
-        for role, numbers in (("producer", options.producer_hosts), ("prover", options.prover_hosts))
+        for role, numbers in (("producer", options.producer_hosts), ("prover", options.prover_hosts),
+                              ("aggregator", options.aggregator_hosts))
         for number, domain in interleave_domains(numbers, options.failure_domains)
     ]
     quotient, remainder = divmod(options.validators, len(options.validator_hosts))
@@ -48,13 +49,16 @@ def main() -> None:
     parser.add_argument("--address", help="likewise for the address (default: the name)")
     for role in ("producer", "prover", "validator"):
         parser.add_argument(f"--{role}-hosts", type=parse_host_numbers, required=True, metavar="LIST")
+    parser.add_argument("--aggregator-hosts", type=parse_host_numbers, default=[], metavar="LIST")
     parser.add_argument("--validators", type=int, default=4000, help="in all (default: 4000)")
     parser.add_argument("--failure-domains", type=int, default=4, help="(default: 4)")
     parser.add_argument("--cores", type=int, default=8, help="of each host (default: 8)")
     options = parser.parse_args()
     domain_count = options.failure_domains
-    if domain_count < 1 or len(options.producer_hosts) % domain_count or len(options.prover_hosts) % domain_count:
-        parser.error(f"--failure-domains is {domain_count}, expected a divisor of the producer and prover host counts")
+    server_lists = (options.producer_hosts, options.prover_hosts, options.aggregator_hosts)
+    if domain_count < 1 or any(len(numbers) % domain_count for numbers in server_lists):
+        parser.error(f"--failure-domains is {domain_count}, expected a divisor of the producer and prover host counts, "
+                     "and of that of the aggregators")
 
     for number, role_keys in plan_hosts(options):
         keys = {

@@ -11,11 +11,11 @@
 namespace proofledger {
 
 struct NodeLink {
-  /// To the producers; zero for a producer.
+  /// To the producers; zero for a producer or aggregator.
   Duration round_trip{};
   int64_t up_mbit_per_second = 1000;
   int64_t down_mbit_per_second = 1000;
-  /// Including frames, TLS, TCP, IP and acknowledgements, and only traffic from or to validators.
+  /// Including frames, TLS, TCP, IP and acknowledgements, and without the traffic between producers.
   uint64_t sent_size = 0;
   uint64_t received_size = 0;
 };
@@ -29,7 +29,7 @@ struct NetworkModel {
   Duration get_round_trip(NodeId first, NodeId second) const {
     constexpr uint32_t failure_domain_count = 4;
     const Duration sum = links.at(first).round_trip + links.at(second).round_trip;
-    if (first.role != second.role) return sum;
+    if ((first.role == NodeRole::validator) != (second.role == NodeRole::validator)) return sum;
     if (first.role == NodeRole::validator) return sum / 2;
     return first.index % failure_domain_count == second.index % failure_domain_count ? 1ms : 20ms;
   }
@@ -55,7 +55,7 @@ class ModelledTransport final : public ForwardingTransport {
     const auto size = static_cast<int64_t>(message->size() + frame_and_tls_size + segment_count * packet_header_size);
     NodeLink& sender = model_.links.at(self_);
     NodeLink& receiver = model_.links.at(peer);
-    if (self_.role == NodeRole::validator || peer.role == NodeRole::validator) {
+    if (self_.role != NodeRole::producer || peer.role != NodeRole::producer) {
       const size_t acknowledgement_size = (segment_count + 1) / 2 * packet_header_size;
       sender.sent_size += size;
       receiver.received_size += size;

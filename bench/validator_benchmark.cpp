@@ -114,7 +114,7 @@ void write_voting_record(benchmark::State& state) {
 /// The argument is the number of batches in which a relay verifies the votes of its group.
 void aggregate_group_votes(benchmark::State& state) {
   const Fixture& fixture = get_fixture();
-  const Topology topology(fixture.context, false);
+  const Topology topology(fixture.context);
   const Hash digest = make_test_hash(1);
   std::vector<std::vector<ReceivedPart>> batches(state.range(0));
   uint8_t offset = 0;

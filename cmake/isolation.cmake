@@ -59,7 +59,9 @@ function(add_isolation_check role)
 endfunction()
 
 # Every module that decodes or executes transactions depends on `ledger`.
-add_isolation_check(validator
-  MODULES ledger execution ordering api
-  TYPES Transaction Transfer Block Batch Account Executor Committer SegmentWitness)
+foreach(role validator aggregator)
+  add_isolation_check(${role}
+    MODULES ledger execution ordering api
+    TYPES Transaction Transfer Block Batch Account Executor Committer SegmentWitness)
+endforeach()
 add_isolation_check(producer MODULES prover TYPES ProofSystem StandInProofSystem)

@@ -1124,6 +1124,7 @@ components:
         provers: {type: array, items: {$ref: "#/components/schemas/SlotUpdate"}}
         custody_policy: {$ref: "#/components/schemas/CustodyPolicy"}
         governance: {$ref: "#/components/schemas/GovernanceUpdate"}
+        aggregators: {type: array, items: {$ref: "#/components/schemas/SlotUpdate"}}
     SlotUpdate:
       type: object
       required: [index]

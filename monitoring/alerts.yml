@@ -66,6 +66,19 @@ groups:
         annotations:
           summary: "{{ $value }} relays forward no vote of their group. Run `proofledger diagnose`."
 
+      - alert: ProofledgerAggregatorsDown
+        expr: max by (job) (proofledger_aggregators) - max by (job) (proofledger_live_aggregators) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} aggregators follow no producer, so their validators use a slower path."
+
+      - alert: ProofledgerAggregatorFaulty
+        expr: max by (job) (proofledger_faulty_aggregators) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: An aggregator has sent an invalid sum of votes. Run `proofledger diagnose`.
+
       - alert: ProofledgerCustodyShort
         expr: max by (job) (proofledger_custody_satisfiable) == 0
         for: 5s

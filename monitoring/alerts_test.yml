@@ -86,7 +86,24 @@ tests:
       - {series: 'proofledger_faulty_producers{job="proofledger", instance="a"}', values: 0 0 1}
       - {series: 'proofledger_key_in_use_twice{job="proofledger", instance="v"}', values: 0 0 1}
       - {series: 'proofledger_unreachable_relays{job="proofledger", instance="a"}', values: 0 2x9}
+      - {series: 'proofledger_aggregators{job="proofledger", instance="a"}', values: 8x10}
+      - {series: 'proofledger_live_aggregators{job="proofledger", instance="a"}', values: 8 6x9}
+      - {series: 'proofledger_faulty_aggregators{job="proofledger", instance="a"}', values: 0 0 1}
     alert_rule_test:
+      - {alertname: ProofledgerAggregatorsDown, eval_time: 2m}
+      - alertname: ProofledgerAggregatorsDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: warning}
+            exp_annotations:
+              summary: 2 aggregators follow no producer, so their validators use a slower path.
+      - {alertname: ProofledgerAggregatorFaulty, eval_time: 1m}
+      - alertname: ProofledgerAggregatorFaulty
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: warning}
+            exp_annotations:
+              summary: An aggregator has sent an invalid sum of votes. Run `proofledger diagnose`.
       - {alertname: ProofledgerStakeAbsent, eval_time: 55m}
       - alertname: ProofledgerStakeAbsent
         eval_time: 65m

@@ -1,4 +1,5 @@
-# An example configuration. List the HTTP address of every producer, archive, replica and prover, and of your own validators.
+# An example configuration. List the HTTP address of every producer, archive, replica, prover and aggregator, and of
+# your own validators.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

@@ -114,7 +114,7 @@ async function createRecorderSettings(
     scopedToken: readFile("scoped.token"),
     ca: readFile("ca.pem"),
   };
-  const nodes = cluster.listNodes().filter((node) => node.role !== "prover");
+  const nodes = cluster.listNodes().filter((node) => node.role !== "prover" && node.role !== "aggregator");
   return {
     ...settings,
     chain: readChain(join(cluster.directory, "genesis.json")),

@@ -44,6 +44,37 @@ TEST_F(MembershipDeltaTest, ChangesEveryPartAndKeepsTheIndexes) {
   EXPECT_EQ(membership.governance_keys, std::vector{key});
 }
 
+TEST_F(MembershipDeltaTest, AggregatorsHaveSlotsAndUniqueKeys) {
+  AggregatorMember impostor = make_test_aggregator(1);
+  impostor.identity_key = membership.producers[0].identity_key;
+  ASSERT_EQ(apply_delta({.aggregators = {{0, make_test_aggregator(0)}}}), "ok");
+  EXPECT_EQ(apply_delta({.aggregators = {{1, impostor}}}), "membership_invalid");
+  MembershipDelta oversized;
+  for (uint32_t index = 1; index <= aggregator_count_max; ++index)
+    oversized.aggregators.push_back({index, make_test_aggregator(index)});
+  EXPECT_EQ(apply_delta(oversized), "membership_invalid");
+  ASSERT_EQ(apply_delta({.aggregators = {{0, {}}}}), "ok");
+  EXPECT_EQ(membership.aggregators, std::vector{AggregatorMember()});
+}
+
+TEST_F(MembershipDeltaTest, AggregatorsHaveOneEncoding) {
+  Bytes flagged = encode(membership);
+  flagged.back() = 0x80;
+  flagged.resize(flagged.size() + sizeof(uint32_t));
+  EXPECT_EQ(get_error_code(decode<Membership>(flagged)), "malformed");
+  membership.aggregators = {make_test_aggregator(0)};
+  EXPECT_EQ(decode<Membership>(encode(membership)).value().aggregators, membership.aggregators);
+
+  for (const uint8_t flags : {uint8_t{2}, uint8_t{4}}) {
+    flagged = encode(MembershipDelta());
+    flagged.back() = flags;
+    flagged.resize(flagged.size() + sizeof(uint32_t));
+    EXPECT_EQ(get_error_code(decode<MembershipDelta>(flagged)), "malformed");
+  }
+  const MembershipDelta delta{.governance = GovernanceUpdate(), .aggregators = {{0, make_test_aggregator(0)}}};
+  EXPECT_EQ(decode<MembershipDelta>(encode(delta)).value(), delta);
+}
+
 TEST_F(MembershipDeltaTest, ListGrowsOnlyWithoutVacantSlot) {
   ASSERT_EQ(apply_delta({.validators = {{3, {}}}}), "ok");
   EXPECT_EQ(apply_delta({.validators = {{7, make_test_validator(7)}}}), "membership_delta_invalid");

@@ -47,7 +47,8 @@ class PrometheusTest(ClusterTestCase):
         self.run_promtool("test", "rules", MONITORING_DIRECTORY / "alerts_test.yml")
 
     def test_alerts_fire_and_clear(self):
-        cluster = self.workspace.start_cluster(replicas=1, set="producer.custody_challenge_interval_ms=200")
+        cluster = self.workspace.start_cluster(replicas=1, aggregators=1,
+                                               set="producer.custody_challenge_interval_ms=200")
         url = self.start_prometheus(cluster)
 
         def query(expression):

@@ -10,8 +10,6 @@ from failure_case import FailureTestCase
 
 # A validator's link carries at most 20 proposals of 3 KB a second, and their certificates and votes.
 LINK_MBIT_PER_SECOND_MAX = 2
-# The default of consensus.direct_validator_count_max.
-DIRECT_SUBSCRIBER_COUNT_MAX = 32
 
 
 def compute_traffic_mbit_per_second(samples):
@@ -62,9 +60,7 @@ class RelayFaultTest(FailureTestCase):
                          "producer_connections": monitor.get_peak("network_validator_connections")}
         assigned_count = math.ceil(len(relays) / len(monitor.samples))
         for sample in itertools.chain(*monitor.samples.values()):
-            direct_count = sample["direct_subscriber_count"]
-            self.assertLessEqual(direct_count, DIRECT_SUBSCRIBER_COUNT_MAX)
-            self.assertLessEqual(sample["subscriber_count"] - direct_count,
+            self.assertLessEqual(sample["subscriber_count"] - sample["live_aggregator_count"],
                                  assigned_count + scale.fallback_validator_count_max)
         self.assertLessEqual(traffic, LINK_MBIT_PER_SECOND_MAX * link_count)
         self.assert_audit_passes(self.cluster)

@@ -1,9 +1,10 @@
-// proofledger-faulty-node: a shipped producer or validator daemon behind one Byzantine transport decorator.
+// proofledger-faulty-node: a shipped producer, validator or aggregator daemon behind one Byzantine transport decorator.
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "aggregator/daemon.hpp"
 #include "faults/epoch_fault.hpp"
 #include "faults/triggered_fault.hpp"
 #include "producer/daemon.hpp"
@@ -47,6 +48,8 @@ int run_faulty_node(int argc, const char* const* argv) {
   std::vector arguments{argv[0], "--config", config_path.c_str()};
   if (is_checking) arguments.push_back("--check");
   const auto argument_count = static_cast<int>(arguments.size());
+  if (fault.role == NodeRole::aggregator)
+    return run_aggregator_daemon(argument_count, arguments.data(), decorate_transport);
   return fault.role == NodeRole::producer ? run_producer_daemon(argument_count, arguments.data(), decorate_transport)
                                           : run_validator_daemon(argument_count, arguments.data(), decorate_transport);
 }

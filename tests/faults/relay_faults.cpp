@@ -109,12 +109,10 @@ class AggregateInflater final : public ForwardingTransport {
         voting_key_(context.key_seed) {}
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
-    // With direct_fan_out, the layout's relays have no links to validators.
-    is_relay_ |= peer.role == NodeRole::validator && topology_.is_relay(self_);
     // Exceeds the interval at which a node repeats an unanswered request.
     constexpr Duration catch_up_timeout = 2500ms;
-    if (!is_relay_ && (has_alternative_tag<ConsensusMessage, HeaderRequest>(*message) ||
-                       has_alternative_tag<ConsensusMessage, FinalityRequest>(*message))) {
+    if (!topology_.is_relay(self_) && (has_alternative_tag<ConsensusMessage, HeaderRequest>(*message) ||
+                                       has_alternative_tag<ConsensusMessage, FinalityRequest>(*message))) {
       catch_up_deadline_ = scheduler_.get_time() + catch_up_timeout;
     }
     if (auto batch = decode_alternative<ConsensusMessage, VoteBatch>(*message)) {
@@ -133,7 +131,6 @@ class AggregateInflater final : public ForwardingTransport {
   Scheduler& scheduler_;
   Topology topology_;
   NodeId self_;
-  bool is_relay_ = false;
   BlsSigningKey voting_key_;
   TimePoint catch_up_deadline_ = TimePoint::min();
 };

@@ -47,7 +47,7 @@ void sign_as_validator(const ChainContext& chain, NodeId signer, AnyMessage& mes
   }
   auto* batch = std::get_if<VoteBatch>(std::get_if<ConsensusMessage>(&message));
   if (batch == nullptr) return;
-  const MemberMask own_bit = Topology(chain, true).get_member_bit(signer.index);
+  const MemberMask own_bit = Topology(chain).get_member_bit(signer.index);
   for (VotePart& part : batch->parts) {
     if (part.members == own_bit)
       part.signature = BlsSigningKey(make_test_key_seed(signer)).sign_uncompressed(batch->digest.bytes);

@@ -28,7 +28,7 @@ class ClaimSetTest : public testing::Test {
   }
 
   TestChain chain{{.validator_count = 6}};
-  Topology topology{chain.get_context(), false};
+  Topology topology{chain.get_context()};
   ClaimSet claims{topology};
 };
 
@@ -73,7 +73,7 @@ TEST_F(ClaimSetTest, ClaimReplacesVerifiedMembersOnlyIfItIsLarger) {
 // A faulty relay can make an honest producer forward many valid aggregates, none of which contains another.
 TEST(ClaimSetLimitTest, UnselectedAggregatesDoNotExcludeAnIndividualSignatureOfTheirSender) {
   const TestChain chain({.validator_count = 16});
-  const Topology topology(chain.get_context(), false);
+  const Topology topology(chain.get_context());
   ASSERT_EQ(topology.get_group_count(), 1);
   constexpr MemberMask last_member = 0x8000;
   ClaimSet claims(topology);

@@ -36,7 +36,7 @@ class GroupLayoutTest : public testing::Test {
 
   /// Also checks that every member has one group, and two different upstreams that can be dialled.
   std::set<std::pair<uint32_t, NodeId>> list_links() const {
-    const Topology topology(chain, *layout, false);
+    const Topology topology(chain, *layout);
     std::set<std::pair<uint32_t, NodeId>> links;
     for (const GroupLayout::Group& group : layout->get_groups()) {
       EXPECT_LE(group.members.size(), GroupLayout::group_size_max);

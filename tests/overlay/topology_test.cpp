@@ -20,7 +20,7 @@ ChainContext make_context(size_t validator_count, size_t address_interval) {
 
 TEST(TopologyTest, ReferenceDeploymentHasDisjointGroupsAndFewProducerLinks) {
   const ChainContext context = make_context(4000, 10);
-  const Topology topology(context, false);
+  const Topology topology(context);
   ASSERT_EQ(topology.get_group_count(), 200);
   std::map<NodeId, int> link_counts;
   for (uint32_t index = 0; index < 4000; ++index) {
@@ -39,7 +39,7 @@ TEST(TopologyTest, ReferenceDeploymentHasDisjointGroupsAndFewProducerLinks) {
 
 TEST(TopologyTest, TooFewRelaysMeanDirectMode) {
   const ChainContext context = make_context(200, 50);
-  const Topology topology(context, false);
+  const Topology topology(context);
   EXPECT_TRUE(topology.get_relays().empty());
   EXPECT_EQ(topology.get_group_count(), 10);
   EXPECT_EQ(topology.get_home_upstreams(0), (std::vector{make_producer_id(0), make_producer_id(1)}));
@@ -47,7 +47,7 @@ TEST(TopologyTest, TooFewRelaysMeanDirectMode) {
 
 TEST(TopologyTest, LargestGroupFillsTheMask) {
   const ChainContext context = make_context(64, 32);
-  const Topology topology(context, false);
+  const Topology topology(context);
   EXPECT_EQ(topology.get_relays(), (std::vector<uint32_t>{0, 32}));
   EXPECT_EQ(topology.get_full_mask(0), ~MemberMask{0});
 }

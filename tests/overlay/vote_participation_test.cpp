@@ -16,14 +16,14 @@ class VoteParticipationTest : public testing::Test {
 
   TestChain chain;
   const size_t validator_count = chain.get_context().membership.validators.size();
-  Topology topology{chain.get_context(), false};
+  Topology topology{chain.get_context()};
   VoteParticipation participation{topology, validator_count};
   const TimePoint start_time{100s};
 };
 
 TEST(RelayParticipationTest, RelayIsUnreachableOnlyWhileItsGroupVotesWithoutIt) {
   const TestChain chain({.validator_count = 6, .relay_indexes = {0, 1}});
-  const Topology topology(chain.get_context(), false);
+  const Topology topology(chain.get_context());
   VoteParticipation participation(topology, 6);
   TimePoint now{100s};
   const auto run_periods = [&](const std::vector<std::pair<uint32_t, uint32_t>>& senders_and_voters) {

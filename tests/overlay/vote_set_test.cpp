@@ -24,7 +24,7 @@ class VoteSetTest : public testing::Test {
   VoteSet make_vote_set(bool is_collector) const { return {chain.get_context(), topology, digest, is_collector}; }
 
   TestChain chain{{.validator_count = 6}};
-  Topology topology{chain.get_context(), false};
+  Topology topology{chain.get_context()};
   Hash digest = make_test_hash(1);
 };
 

@@ -10,7 +10,7 @@ import harness
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 VERSION = re.search(r"project\(proofledger VERSION (\S+)", (SOURCE_DIRECTORY / "CMakeLists.txt").read_text())[1]
-ROLES = ["producer", "prover", "replica", "validator"]
+ROLES = ["aggregator", "producer", "prover", "replica", "validator"]
 PROGRAM_NAMES = ["proofledger", *(f"proofledger-{role}" for role in ROLES)]
 BUILD_TIMEOUT_SECONDS = 3600
 

@@ -12,7 +12,7 @@ from installation_case import (PROGRAM_NAMES, ROLES, SOURCE_DIRECTORY, VERSION, 
                                run_program)
 
 PACKAGE_FILES = {path.name.partition("_")[0]: path for path in SOURCE_DIRECTORY.glob("build/release/packages/*.deb")}
-SMALLEST_CLUSTER = {"producers": 3, "provers": 1, "validators": 1, "replicas": 1, "wallets": 10}
+SMALLEST_CLUSTER = {"producers": 3, "provers": 1, "validators": 1, "replicas": 1, "aggregators": 1, "wallets": 10}
 requires_root = unittest.skipUnless(os.geteuid() == 0, "only root can run a process as another user")
 
 

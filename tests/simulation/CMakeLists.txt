@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(simulation STATIC ${sources})
 target_link_libraries(simulation PUBLIC
   faults simulator test_support proofledger_bench proofledger_governance proofledger_prover proofledger_replica
-  proofledger_validator)
+  proofledger_validator proofledger_aggregator)
 
 # Object files precede archives on the link line, so these replace the signature schemes of src/foundations/crypto.
 add_library(fast_crypto OBJECT fast_crypto/bls.cpp fast_crypto/ed25519.cpp)

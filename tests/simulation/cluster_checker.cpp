@@ -37,7 +37,7 @@ ClusterChecker::ClusterChecker(Simulator& simulator, const Deployment& deploymen
 void ClusterChecker::add_planned_epochs() {
   for (Epoch epoch = votes_.size(); epoch <= deployment_.plan.get_last_epoch(); ++epoch) {
     const EpochPlan::PlannedEpoch& planned = deployment_.plan.get_epoch(epoch);
-    topologies_.emplace_back(*planned.chain, planned.layout, deployment_.settings.consensus.direct_fan_out != 0);
+    topologies_.emplace_back(*planned.chain, planned.layout);
     votes_.emplace_back(simulator_, planned, epoch == 0 ? nullptr : &votes_.back(),
                         std::bind_front(&ClusterChecker::check_vote, this, epoch));
   }

@@ -1,5 +1,6 @@
 #include "simulation/cluster_member.hpp"
 
+#include "aggregator/aggregator.hpp"
 #include "faults/epoch_fault.hpp"
 #include "history/snapshot.hpp"
 #include "membership/admission_node.hpp"
@@ -156,6 +157,8 @@ Result<std::unique_ptr<Node>> ClusterMember::create_node(const Runtime& runtime)
   host.settings.accepts_connections = slot && !slot->address.empty();
   if (!slot) return std::make_unique<AdmissionNode>(runtime, std::move(*store), id.role, get_identity_key());
   if (id.role == NodeRole::validator) return Validator::create(runtime, chain, make_validator_options());
+  if (id.role == NodeRole::aggregator)
+    return create_aggregator(runtime, chain, {id.index, key_seed_, data_directory, settings.consensus});
   if (id.role == NodeRole::prover) {
     return create_prover(runtime, chain, {id.index, key_seed_, data_directory, settings.prover});
   }

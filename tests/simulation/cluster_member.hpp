@@ -40,7 +40,7 @@ struct DiskBackup {
   bool has_flipped_bits = false;
 };
 
-/// One shipped producer, prover or validator on its host. Crashes, pauses and power losses are methods of the host.
+/// One shipped member on its host. Crashes, pauses and power losses are methods of the host.
 class ClusterMember {
  public:
   /// Prepares the disk for a first start, with the key that the last planned epoch has at the host's id or else with
@@ -72,7 +72,7 @@ class ClusterMember {
   NodeStatus get_status() const { return host.get_node<Node>().get_status(); }
   /// Returns 0 for a name that the status lacks.
   uint64_t get_number(const std::string& name) const { return get_status().numbers[name]; }
-  /// Returns null for a prover, and unless is_admitted().
+  /// Returns null for a prover or aggregator, and unless is_admitted().
   const HeaderStore* get_header_store() const;
 
   /// Returns a block that would survive a power loss now, or null.

@@ -27,9 +27,7 @@ ClusterOptions make_cluster_options(const DeploymentBenchmarkOptions& options) {
   for (uint32_t index = 0; index < options.validator_count; index += 10) cluster.chain.relay_indexes.push_back(index);
   cluster.chain.proof_profile.transfer_cpu_us *= options.scale;
   scale_transaction_limits(cluster.settings.producer, options.scale);
-  // The share of validators with a direct link is that of 4,000.
-  uint32_t& direct_count_max = cluster.settings.consensus.direct_validator_count_max;
-  direct_count_max = std::min(direct_count_max, direct_count_max * options.validator_count / 4000);
+  cluster.chain.aggregator_count = options.aggregator_count;
   return cluster;
 }
 
@@ -37,6 +35,10 @@ LatencySummary summarize_latencies(std::vector<Duration> latencies) {
   if (latencies.empty()) return {};
   std::ranges::sort(latencies);
   return {latencies[latencies.size() / 2], latencies[(latencies.size() - 1) * 99 / 100], latencies.back()};
+}
+
+bool is_overlay_node(const SimulatedHost& host) {
+  return host.get_id().role == NodeRole::validator || host.get_id().role == NodeRole::aggregator;
 }
 
 double convert_to_seconds(Duration duration) {
@@ -54,8 +56,7 @@ DeploymentBenchmark::DeploymentBenchmark(const DeploymentBenchmarkOptions& optio
   load_.set_sender_distribution([traffic = TrafficGenerator(account_count, 1, options.seed)]() mutable {
     return traffic.draw_transfer().sender;
   });
-  for (ClusterMember& member : get_members())
-    member.host.settings.charges_signatures = member.get_id().role == NodeRole::validator;
+  for (ClusterMember& member : get_members()) member.host.settings.charges_signatures = is_overlay_node(member.host);
   get_network().add_observer(std::bind_front(&DeploymentBenchmark::record_message, this));
   wait_until_ready();
   stop_offline_validators();
@@ -111,10 +112,8 @@ void DeploymentBenchmark::record_message(const SentMessage& message) {
   const size_t size = message.bytes->size();
   traffic_totals_.at(message.sender.get_index()).sent_size += size;
   traffic_totals_.at(message.receiver.get_index()).received_size += size;
-  if (message.receiver.get_id().role == NodeRole::validator)
-    validator_traffic_totals_[message.sender.get_index()].sent_size += size;
-  if (message.sender.get_id().role == NodeRole::validator)
-    validator_traffic_totals_[message.receiver.get_index()].received_size += size;
+  if (is_overlay_node(message.receiver)) validator_traffic_totals_[message.sender.get_index()].sent_size += size;
+  if (is_overlay_node(message.sender)) validator_traffic_totals_[message.receiver.get_index()].received_size += size;
 }
 
 DeploymentBenchmark::StageTotals DeploymentBenchmark::read_stage_totals() {

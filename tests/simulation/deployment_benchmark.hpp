@@ -14,6 +14,7 @@ struct DeploymentBenchmarkOptions {
   WideAreaSettings wide_area{.site_profile = SiteProfile::regional, .has_home_links = true};
   /// Every tenth is a relay.
   uint32_t validator_count = 400;
+  uint32_t aggregator_count = 8;
   /// The share of the validators that stops before the load: random ones, and those of `offline_site` first.
   uint32_t offline_percent = 0;
   std::optional<uint32_t> offline_site;
@@ -61,7 +62,7 @@ struct DeploymentBenchmarkReport {
   /// The mean of each stage histogram of the producers in the measured interval, by the stage's name.
   std::map<std::string, Duration> stage_times;
   /// By role, with relays apart from the other validators. "producer/validators" is a producer's traffic with
-  /// validators alone, which does not depend on the scale.
+  /// validators and aggregators, which does not depend on the scale.
   std::map<std::string, RoleTraffic> traffic;
 };
 
@@ -73,7 +74,7 @@ class DeploymentBenchmark : public SimulatedCluster {
   /// Runs the load once, and calls `inject_fault` after a quarter of the measured interval. Throws CheckFailure unless
   /// every transfer gets its receipt.
   DeploymentBenchmarkReport run(const Callback& inject_fault = [] {});
-  /// Returns the hosts of the producers and provers in `site`.
+  /// Returns the hosts of the producers, provers and aggregators in `site`.
   HostList list_site_servers(uint32_t site);
 
  private:
@@ -97,7 +98,7 @@ class DeploymentBenchmark : public SimulatedCluster {
 
   DeploymentBenchmarkOptions options_;
   ClientLoad load_;
-  /// By the host's index: with all peers, and with validators.
+  /// By the host's index: with all peers, and with validators and aggregators.
   std::vector<TrafficTotal> traffic_totals_;
   std::vector<TrafficTotal> validator_traffic_totals_;
 };

@@ -8,7 +8,7 @@ namespace proofledger {
 
 std::vector<NodeId> list_members(const ChainContext& chain) {
   std::vector<NodeId> members;
-  for (const NodeRole role : {NodeRole::producer, NodeRole::prover, NodeRole::validator}) {
+  for (const NodeRole role : member_roles) {
     for (NodeId node{role, 0}; node.index < chain.get_member_count(role); ++node.index) {
       if (chain.is_member(node)) members.push_back(node);
     }
@@ -52,6 +52,10 @@ ProducerMember EpochPlan::create_producer(uint32_t failure_domain, bool is_archi
 
 ProverMember EpochPlan::create_prover(uint32_t home_producer) {
   return {create_key(), home_producer, create_address()};
+}
+
+AggregatorMember EpochPlan::create_aggregator(uint32_t failure_domain) {
+  return {create_key(), failure_domain, create_address()};
 }
 
 Result<MembershipChange> EpochPlan::add_change(MembershipDelta delta) {

@@ -37,6 +37,7 @@ class EpochPlan {
   ValidatorMember create_validator(uint64_t stake = 1, bool is_relay = false);
   ProducerMember create_producer(uint32_t failure_domain, bool is_archive = false);
   ProverMember create_prover(uint32_t home_producer);
+  AggregatorMember create_aggregator(uint32_t failure_domain);
   PublicKey create_key();
   std::string create_address();
 

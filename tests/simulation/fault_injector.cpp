@@ -60,29 +60,18 @@ void FaultInjector::select_untrusted_members() {
                chain.is_quorum(trusted_stake - chain.membership.validators[index].stake)) {
       trusted_stake -= chain.membership.validators[index].stake;
       untrusted_members_.push_back(member);
+    } else if (role == NodeRole::aggregator) {
+      untrusted_members_.push_back(member);
     }
   }
 }
 
-std::vector<ClusterMember*> FaultInjector::list_hubs() const {
-  std::vector<ClusterMember*> hubs;
-  std::ranges::copy_if(members_, std::back_inserter(hubs), [](const ClusterMember* member) {
-    return member->get_id().role == NodeRole::validator && member->host.is_running() &&
-           member->get_number("is_hub") != 0;
-  });
-  return hubs;
-}
-
 ClusterMember& FaultInjector::draw_member() {
   if (random_.draw_chance(30)) return cluster_.get_leader();
-  const std::vector<ClusterMember*> hubs = list_hubs();
-  return *random_.draw_element(!hubs.empty() && random_.draw_chance(50) ? hubs : members_);
+  return *random_.draw_element(members_);
 }
 
 ClusterMember* FaultInjector::draw_untrusted_member() {
-  for (ClusterMember* hub : list_hubs()) {
-    if (std::ranges::count(untrusted_members_, hub) != 0 && random_.draw_chance(50)) return hub;
-  }
   return untrusted_members_.empty() ? nullptr : random_.draw_element(untrusted_members_);
 }
 

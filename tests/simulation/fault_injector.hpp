@@ -17,16 +17,14 @@ class FaultInjector {
   void change_membership();
   /// Ends all faults, stops the twins and starts every member. Running Byzantine nodes may stay so.
   void stop_faults();
-  /// Returns the running validators that act as vote hubs.
-  std::vector<ClusterMember*> list_hubs() const;
 
  private:
   using Injection = void (FaultInjector::*)();
 
   void select_untrusted_members();
-  /// Prefers the leader and the hubs.
+  /// Prefers the leader.
   ClusterMember& draw_member();
-  /// Prefers hubs. Returns null if every member is trusted.
+  /// Returns null if every member is trusted.
   ClusterMember* draw_untrusted_member();
   /// Runs `callback` after a random duration, or in stop_faults() if that is earlier.
   void schedule_recovery(Callback callback);

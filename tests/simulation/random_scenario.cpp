@@ -10,8 +10,9 @@
 namespace proofledger {
 namespace {
 
-/// The share of clusters that are large enough for vote hubs. Each costs as much CPU time as several others.
-constexpr unsigned hub_percent = 4;
+/// The share of clusters that are large enough for relays to defer verification. Each costs as much CPU time as several
+/// others.
+constexpr unsigned large_percent = 4;
 constexpr size_t adversary_ballot_count = 100;
 
 uint32_t draw_choice(SeededRandom& random, std::initializer_list<uint32_t> choices) {
@@ -25,8 +26,8 @@ TestChainOptions draw_chain_options(SeededRandom& random) {
                            .validator_count = draw_choice(random, {4, 4, 4, 5, 7, 7, 10, 22})};
   const bool has_equal_stakes = random.draw_chance(50);
   unsigned relay_percent = draw_choice(random, {0, 30, 60});
-  if (random.draw_chance(hub_percent)) {
-    // 61 validators form the four groups that a hub needs, so a removal can end its role. 81 form two supergroups.
+  if (random.draw_chance(large_percent)) {
+    // 61 validators form the four groups that a deferral needs, so a removal can end it.
     options.validator_count = draw_choice(random, {61, 61, 64, 81});
     relay_percent = 25;
   }
@@ -77,8 +78,8 @@ void draw_overlay_settings(ConsensusSettings& settings, SeededRandom& random) {
   if (random.draw_chance(30)) settings.provisional_vote_interval = {};
   if (random.draw_chance(30)) settings.open_proposal_count_max = 1;
   if (random.draw_chance(30)) settings.redundant_push = 1;
-  if (random.draw_chance(15)) settings.direct_fan_out = 1;
-  if (random.draw_chance(30)) settings.direct_validator_count_max = draw_choice(random, {0, 1});
+  if (random.draw_chance(15)) settings.certificate_hold = {};
+  if (random.draw_chance(30)) settings.vote_flush_interval = 1ms * draw_choice(random, {5, 100});
 }
 
 ClusterOptions draw_cluster_options(SeededRandom& random) {
@@ -108,7 +109,7 @@ WideAreaSettings draw_wide_area_settings(SeededRandom& random) {
           .home_loss_probability = draw_choice(random, {0, 0, 10}) / 1000.0};
 }
 
-/// Gives each validator its own latency, so that the choice of hubs and direct links depends on measurements.
+/// Gives each validator its own latency, so that quorums differ in their signers.
 void draw_validator_latencies(SimulatedCluster& cluster, SeededRandom& random) {
   std::vector<std::pair<const SimulatedHost*, Duration>> latencies;
   for (const ClusterMember& member : cluster.get_members()) {
@@ -155,6 +156,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   } else if (seed % 8 == 7) {
     enable_retention(options);
   }
+  if (seed % 11 < 4) options.chain.aggregator_count = 1 + (2 * static_cast<uint32_t>(seed % 11));
   if (parts.has_keys) enable_keys(options, random);
   if (parts.forces_sites || seed % 7 == 2) options.wide_area = draw_wide_area_settings(random);
   SimulatedCluster cluster(options);
@@ -205,7 +207,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
           .finalized_height = cluster.get_finalized_height(),
           .epoch = cluster.get_final_epoch(),
           .view = cluster.get_view(),
-          .hub_count = injector.list_hubs().size(),
+          .aggregator_count = options.chain.aggregator_count,
           .deletion_count = cluster.get_checker().get_shards().get_deletion_count()};
 }
 

@@ -12,7 +12,7 @@ struct ScenarioReport {
   Height finalized_height = 0;
   Epoch epoch = 0;
   View view = 0;
-  size_t hub_count = 0;
+  size_t aggregator_count = 0;
   /// Block files that sharding holders have deleted.
   size_t deletion_count = 0;
 };

@@ -44,7 +44,7 @@ class ReactiveAdversary {
   TestChain chain_;
   Simulator simulator_;
   SeededRandom random_;
-  Topology topology_{chain_.get_context(), false};
+  Topology topology_{chain_.get_context()};
   std::optional<ChallengeRouter> challenges_;
   std::map<Hash, std::set<uint32_t>> signers_;
   /// By header hash.

@@ -67,7 +67,8 @@ void SimulatedCluster::finish(Duration timeout) {
 
   const Height height = get_finalized_height() + 1;
   const auto has_height = [&](const ClusterMember& member) {
-    return member.get_id().role == NodeRole::prover || member.get_number("finalized_height") >= height;
+    const NodeRole role = member.get_id().role;
+    return role == NodeRole::prover || role == NodeRole::aggregator || member.get_number("finalized_height") >= height;
   };
   wait_until(
       fmt::format("every running node has finalized height {}", height),

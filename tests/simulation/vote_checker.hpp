@@ -31,7 +31,7 @@ class VoteChecker {
               VoteHandler on_vote)
       : clock_(clock),
         chain_(*epoch.chain),
-        topology_(chain_, epoch.layout, true),
+        topology_(chain_, epoch.layout),
         previous_(previous),
         on_vote_(std::move(on_vote)) {}
 

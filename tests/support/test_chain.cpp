@@ -31,6 +31,8 @@ Membership make_membership(const TestChainOptions& options) {
   for (uint32_t index = 0; index < options.prover_count; ++index) {
     membership.provers.push_back(make_test_prover(index, index % options.producer_count));
   }
+  for (uint32_t index = 0; index < options.aggregator_count; ++index)
+    membership.aggregators.push_back(make_test_aggregator(index));
   membership.custody_policy = make_default_custody_policy(membership.producers);
   for (uint32_t index = 0; index < options.governance_key_count; ++index) {
     membership.governance_keys.push_back(make_test_governance_key(index).get_public_key());
@@ -66,6 +68,11 @@ ProducerMember make_test_producer(uint32_t index, bool is_archive) {
 ProverMember make_test_prover(uint32_t index, uint32_t home_producer) {
   const NodeId node = make_prover_id(index);
   return {.proving_key = make_public_key(node), .home_producer = home_producer, .address = make_address(node)};
+}
+
+AggregatorMember make_test_aggregator(uint32_t index) {
+  const NodeId node = make_aggregator_id(index);
+  return {.identity_key = make_public_key(node), .failure_domain = index % 4, .address = make_address(node)};
 }
 
 Hash make_test_hash(uint64_t value) {

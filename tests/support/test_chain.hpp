@@ -22,6 +22,8 @@ struct TestChainOptions {
   std::vector<uint64_t> stakes;
   /// Indexes of the validators that have an address.
   std::vector<uint32_t> relay_indexes;
+  /// Aggregator i is in failure domain i mod 4.
+  uint32_t aggregator_count = 0;
   /// The threshold is a majority.
   uint32_t governance_key_count = 0;
   ProofProfile proof_profile = find_proof_profile("dev").value();
@@ -44,6 +46,7 @@ SigningKey make_test_governance_key(uint32_t key_index);
 ValidatorMember make_test_validator(uint32_t index, uint64_t stake = 1, bool is_relay = false);
 ProducerMember make_test_producer(uint32_t index, bool is_archive = false);
 ProverMember make_test_prover(uint32_t index, uint32_t home_producer);
+AggregatorMember make_test_aggregator(uint32_t index);
 
 /// Returns a genesis that a test may modify, such as its addresses, before it constructs a TestChain.
 Genesis make_test_genesis(const TestChainOptions& options = {});

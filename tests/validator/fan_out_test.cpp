@@ -32,8 +32,8 @@ TEST(FanOutTest, ProducersServeOnlyRelays) {
   EXPECT_EQ(cluster.get_number(make_validator_id(3), "subscriber_count"), 11);
 }
 
-TEST(FanOutTest, DirectModeBypassesRelays) {
-  ConsensusCluster cluster(one_group, 1, {.direct_fan_out = 1});
+TEST(FanOutTest, ValidatorsWithoutRelaysDialProducers) {
+  ConsensusCluster cluster({.validator_count = 10});
   expect_finality(cluster, 1s);
   EXPECT_EQ(cluster.get_number(make_producer_id(1), "subscriber_count"), 10);
   EXPECT_EQ(cluster.sum_validator_numbers("subscriber_count"), 0);
@@ -94,45 +94,6 @@ TEST(FanOutTest, LargeProofsArePacedToTheRelaysUplinkAndFinalizedByEmptyProposal
   EXPECT_GE(extension_times[1] - extension_times[0], 2s);
   EXPECT_GE(extension_times[2] - extension_times[1], 2s);
   EXPECT_EQ(cluster.get_number(make_producer_id(0), "view"), 1);
-}
-
-/// Validators 7, 8 and 9 are far from both relays, and each producer has one spare connection.
-class HybridFanOutTest : public testing::Test {
- protected:
-  void SetUp() override {
-    for (const uint32_t index : {7, 8, 9}) {
-      for (const uint32_t relay : {0, 1}) {
-        cluster.simulator.get_network().set_link_settings(cluster.get_validator_host(index),
-                                                          cluster.get_validator_host(relay), {.latency = {30ms, 30ms}});
-      }
-    }
-    cluster.run_load(3s);
-    ASSERT_TRUE(cluster.wait_until_final(1s));
-  }
-
-  ConsensusCluster cluster{
-      {.producer_count = 3, .validator_count = 10, .relay_indexes = {0, 1}}, 1, {.direct_validator_count_max = 1}};
-};
-
-TEST_F(HybridFanOutTest, LateValidatorsGetTheSpareConnections) {
-  uint64_t direct_count = 0;
-  for (const uint32_t index : {7, 8, 9})
-    direct_count += cluster.get_number(make_validator_id(index), "upstream_count") - 2;
-  EXPECT_GT(direct_count, 0);
-  for (uint32_t index = 0; index < 3; ++index) {
-    const uint64_t relay_count = index < 2 ? 1 : 0;
-    EXPECT_LE(cluster.get_number(make_producer_id(index), "subscriber_count"), relay_count + 1);
-  }
-}
-
-TEST_F(HybridFanOutTest, ValidatorsReturnToTheirRelaysWhenProducersStopPushing) {
-  for (uint32_t index = 0; index < 3; ++index) {
-    cluster.filters[make_producer_id(index)] = [](NodeId receiver, const ConsensusMessage&) {
-      return receiver.role == NodeRole::producer || receiver.index < 2;
-    };
-  }
-  expect_finality(cluster, 1s);
-  for (const uint32_t index : {7, 8, 9}) EXPECT_EQ(cluster.get_number(make_validator_id(index), "upstream_count"), 2);
 }
 
 class FaultyRelayTest : public testing::Test {

@@ -27,10 +27,15 @@ export function isAuthorized(chainId: Hex, membership: Membership, { delta, sign
   return delta.epoch === membership.epoch && hasGovernanceSignatures(membership, message, signatures);
 }
 
+const ALL_LISTS = [...MEMBER_LISTS, "aggregators"] as const;
+const AGGREGATOR_COUNT_MAX = 32;
+
+const listSlots = (membership: Membership, list: (typeof ALL_LISTS)[number]): Member[] => membership[list] ?? [];
+
 /** Returns each key and the slot that has it. */
 function listKeySlots(membership: Membership): [Hex, string][] {
-  return MEMBER_LISTS.flatMap((list) =>
-    membership[list].flatMap((member: Member, index) => {
+  return ALL_LISTS.flatMap((list) =>
+    listSlots(membership, list).flatMap((member, index) => {
       const keys = [getMemberKey(member), ...("voting_key" in member ? [member.voting_key] : [])];
       return isOccupied(member) ? keys.map((key): [Hex, string] => [key, `${list} ${index}`]) : [];
     }),
@@ -39,11 +44,14 @@ function listKeySlots(membership: Membership): [Hex, string][] {
 
 function evaluateMembershipRules(membership: Membership): Record<string, boolean> {
   const { validators, producers, provers, custody_policy: policy, governance_keys, governance_threshold } = membership;
-  const addresses = [...validators, ...producers, ...provers].map((member) => member.address).filter(Boolean);
+  const addresses = ALL_LISTS.flatMap((list) => listSlots(membership, list))
+    .map((member) => member.address)
+    .filter(Boolean);
   const uniqueValues = [...listKeySlots(membership).map(([key]) => key), ...governance_keys, ...addresses];
   const isLeaderCandidate = (index: number) => isOccupied(producers[index]) && !producers[index]?.is_archive;
   return {
     "stakes are positive": validators.filter(isOccupied).every(({ stake }) => BigInt(stake) > 0n),
+    "there are at most 32 aggregators": listSlots(membership, "aggregators").length <= AGGREGATOR_COUNT_MAX,
     "there is a prover": provers.some(isOccupied),
     "a prover's home is a producer": provers
       .filter(isOccupied)
@@ -64,8 +72,9 @@ function evaluateTransitionRules(before: Membership, after: Membership): Record<
   const leavingCount = before.producers.filter((holder, index) => isOccupied(holder) && !isStaying(index)).length;
   return {
     "a key keeps its slot": listKeySlots(after).every(([key, slot]) => (slotsByKey.get(key) ?? slot) === slot),
-    "a list with a vacant slot does not grow": MEMBER_LISTS.every(
-      (list) => after[list].length === before[list].length || after[list].every(isOccupied),
+    "a list with a vacant slot does not grow": ALL_LISTS.every(
+      (list) =>
+        listSlots(after, list).length === listSlots(before, list).length || listSlots(after, list).every(isOccupied),
     ),
     "at most 64 voting keys are new": newValidators.length <= NEW_VOTING_KEY_COUNT_MAX,
     "a new voting key has a proof of possession": newValidators.every(hasProofOfPossession),

@@ -239,7 +239,7 @@ export class FaultInjector {
     let problem: string | undefined;
     await waitUntil(async () => {
       await this.restartExitedNodes();
-      const nodes = this.cluster.listNodes().filter((node) => node.role !== "prover");
+      const nodes = this.cluster.listNodes().filter((node) => node.role !== "prover" && node.role !== "aggregator");
       const statuses = await Promise.all(nodes.map((node) => this.cluster.fetchStatus(node)));
       this.finalizedHeight = Math.max(this.finalizedHeight, ...statuses.map((status) => status?.finalized_height ?? 0));
       const height = (requiredHeight ??= this.finalizedHeight + 1);

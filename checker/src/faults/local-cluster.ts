@@ -12,7 +12,7 @@ const PORT_BLOCK_SIZE = 64;
 
 export interface ClusterNode {
   name: string;
-  role: "producer" | "archive" | "replica" | "prover" | "validator";
+  role: "producer" | "archive" | "replica" | "prover" | "validator" | "aggregator";
   pid: number | null;
   url: string;
   data_directory: string;

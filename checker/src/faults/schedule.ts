@@ -32,6 +32,7 @@ export type Target =
   | "all-holders"
   | "replica"
   | "all-replicas"
+  | "all-aggregators"
   | "prover"
   | "all-provers"
   | "governance"
@@ -112,7 +113,7 @@ export function needsGovernanceRecovery(fault: PlannedFault): boolean {
 }
 
 function parseFault(name: string): PlannedFault {
-  const faults = [...ALL_FAULTS, ...REPLICA_FAULTS];
+  const faults = [...ALL_FAULTS, ...REPLICA_FAULTS, ...combine(STOPS, ["all-aggregators"])];
   const fault = faults.find((candidate) => formatFault(candidate) === name);
   if (!fault) throw new UsageError(`unknown fault ${name}; expected one of ${faults.map(formatFault).join(", ")}`);
   return fault;

@@ -40,6 +40,8 @@ export function selectNodes(
       return producers;
     case "replica":
       return [random.drawElement(listNames("replica"))];
+    case "all-aggregators":
+      return listNames("aggregator");
     case "all-replicas":
       return listNames("replica");
     case "prover":

@@ -391,7 +391,13 @@ export interface Prover {
   address: string;
 }
 
-export type Member = Validator | Producer | Prover;
+export interface Aggregator {
+  identity_key: Hex;
+  failure_domain: number;
+  address: string;
+}
+
+export type Member = Validator | Producer | Prover | Aggregator;
 
 export interface SlotUpdate<T> {
   index: number;
@@ -405,6 +411,7 @@ export interface Delta {
   provers: SlotUpdate<Prover>[];
   custody_policy?: Membership["custody_policy"];
   governance?: { keys: Hex[]; threshold: number };
+  aggregators?: SlotUpdate<Aggregator>[];
 }
 
 export interface MembershipChange {
@@ -425,6 +432,7 @@ export interface Membership {
   custody_policy: { signer_count_min: number; failure_domain_count_min: number; archive_count_min: number };
   governance_keys: Hex[];
   governance_threshold: number;
+  aggregators?: Aggregator[];
 }
 
 export interface Genesis {

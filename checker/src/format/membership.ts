@@ -16,6 +16,7 @@ const VACANT_SLOTS = {
   },
   producers: { identity_key: ZERO_HASH, is_archive: false, failure_domain: 0, address: "" },
   provers: { proving_key: ZERO_HASH, home_producer: 0, address: "" },
+  aggregators: { identity_key: ZERO_HASH, failure_domain: 0, address: "" },
 };
 
 export function getMemberKey(member: Member): Hex {
@@ -43,6 +44,7 @@ export function parseNodeIndex(name: string): number {
 function encodeMemberFields(member: Member): Buffer[] {
   if ("home_producer" in member) return [encodeUint32(member.home_producer)];
   if ("is_archive" in member) return [encodeUint8(member.is_archive), encodeUint32(member.failure_domain)];
+  if ("failure_domain" in member) return [encodeUint32(member.failure_domain)];
   return [parseHex(member.voting_key, 48), parseHex(member.proof_of_possession, 96), encodeUint64(member.stake)];
 }
 
@@ -59,11 +61,14 @@ function encodeGovernance({ keys, threshold }: NonNullable<Delta["governance"]>)
 }
 
 export function encodeMembership(membership: Membership): Buffer[] {
+  const { aggregators = [] } = membership;
+  const threshold = membership.governance_threshold + (aggregators.length > 0 ? 2 ** 31 : 0);
   return [
     encodeUint64(membership.epoch),
     ...MEMBER_LISTS.map((list) => encodeList<Member>(membership[list], encodeMember)),
     ...encodePolicy(membership.custody_policy),
-    ...encodeGovernance({ keys: membership.governance_keys, threshold: membership.governance_threshold }),
+    ...encodeGovernance({ keys: membership.governance_keys, threshold }),
+    ...(aggregators.length > 0 ? [encodeList<Member>(aggregators, encodeMember)] : []),
   ];
 }
 
@@ -76,11 +81,14 @@ export function encodeDelta(delta: Delta): Buffer {
     encodeUint32(index),
     ...encodeOptional(member, encodeMember),
   ];
+  const { governance, aggregators = [] } = delta;
   return Buffer.concat([
     encodeUint64(delta.epoch),
     ...MEMBER_LISTS.map((list) => encodeList(delta[list], encodeUpdate)),
     ...encodeOptional(delta.custody_policy, encodePolicy),
-    ...encodeOptional(delta.governance, encodeGovernance),
+    encodeUint8((governance ? 1 : 0) + (aggregators.length > 0 ? 2 : 0)),
+    ...(governance ? encodeGovernance(governance) : []),
+    ...(aggregators.length > 0 ? [encodeList(aggregators, encodeUpdate)] : []),
   ]);
 }
 
@@ -118,6 +126,7 @@ function updateSlots<T>(slots: T[], updates: SlotUpdate<T>[], vacantSlot: T): T[
 
 /** Throws if a slot index is invalid. The other rules are in change-rules.ts. */
 export function applyDelta(membership: Membership, delta: Delta): Membership {
+  const aggregators = updateSlots(membership.aggregators ?? [], delta.aggregators ?? [], VACANT_SLOTS.aggregators);
   return {
     epoch: String(BigInt(membership.epoch) + 1n),
     validators: updateSlots(membership.validators, delta.validators, VACANT_SLOTS.validators),
@@ -126,6 +135,7 @@ export function applyDelta(membership: Membership, delta: Delta): Membership {
     custody_policy: delta.custody_policy ?? membership.custody_policy,
     governance_keys: delta.governance?.keys ?? membership.governance_keys,
     governance_threshold: delta.governance?.threshold ?? membership.governance_threshold,
+    ...(aggregators.length > 0 && { aggregators }),
   };
 }
 

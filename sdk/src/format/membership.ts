@@ -11,6 +11,7 @@ import {
   text,
   uint32,
   uint64,
+  uint8,
   type ValueOf,
 } from "./codec.js";
 import { hashBytes } from "./hash.js";
@@ -24,13 +25,27 @@ const validator = defineStructure({
 });
 const producer = defineStructure({ identity_key: bytes32, is_archive: boolean, failure_domain: uint32, address: text });
 const prover = defineStructure({ proving_key: bytes32, home_producer: uint32, address: text });
+const aggregator = defineStructure({ identity_key: bytes32, failure_domain: uint32, address: text });
 const custodyPolicy = defineStructure({
   signer_count_min: uint32,
   failure_domain_count_min: uint32,
   archive_count_min: uint32,
 });
 
-export const membershipCodec = defineStructure({
+/** Defines a list that has no bytes while it is empty, and that JSON may then omit. Another field has its flag. */
+function defineTrailingList<Element>(list: Codec<Element[]>): Codec<Element[] | undefined> {
+  return {
+    parse(json, path) {
+      const elements = json === undefined ? [] : list.parse(json, path);
+      return elements.length === 0 ? undefined : elements;
+    },
+    write(writer, value) {
+      if (value?.length) list.write(writer, value);
+    },
+  };
+}
+
+const membershipFields = defineStructure({
   epoch: uint64,
   validators: defineList(validator),
   producers: defineList(producer),
@@ -38,8 +53,19 @@ export const membershipCodec = defineStructure({
   custody_policy: custodyPolicy,
   governance_keys: defineList(bytes32),
   governance_threshold: uint32,
+  aggregators: defineTrailingList(defineList(aggregator)),
 });
-export type Membership = ValueOf<typeof membershipCodec>;
+export type Membership = ValueOf<typeof membershipFields>;
+
+const thresholdAggregatorFlag = 2 ** 31;
+
+export const membershipCodec: Codec<Membership> = {
+  parse: (json, path) => membershipFields.parse(json, path),
+  write(writer, value) {
+    const flag = value.aggregators?.length ? thresholdAggregatorFlag : 0;
+    membershipFields.write(writer, { ...value, governance_threshold: value.governance_threshold + flag });
+  },
+};
 
 export interface SlotUpdate<Member> {
   index: number;
@@ -52,15 +78,34 @@ function defineSlotUpdates<Member>(member: Codec<Member>): Codec<SlotUpdate<Memb
   );
 }
 
-export const membershipDeltaCodec = defineStructure({
+const deltaPrefixFields = {
   epoch: uint64,
   validators: defineSlotUpdates(validator),
   producers: defineSlotUpdates(producer),
   provers: defineSlotUpdates(prover),
   custody_policy: defineOptional(custodyPolicy),
-  governance: defineOptional(defineStructure({ keys: defineList(bytes32), threshold: uint32 })),
+};
+const deltaPrefix = defineStructure(deltaPrefixFields);
+const governanceUpdate = defineStructure({ keys: defineList(bytes32), threshold: uint32 });
+const aggregatorUpdates = defineTrailingList(defineSlotUpdates(aggregator));
+const deltaFields = defineStructure({
+  ...deltaPrefixFields,
+  governance: defineOptional(governanceUpdate),
+  aggregators: aggregatorUpdates,
 });
-export type MembershipDelta = ValueOf<typeof membershipDeltaCodec>;
+export type MembershipDelta = ValueOf<typeof deltaFields>;
+
+const deltaAggregatorFlag = 2;
+
+export const membershipDeltaCodec: Codec<MembershipDelta> = {
+  parse: (json, path) => deltaFields.parse(json, path),
+  write(writer, value) {
+    deltaPrefix.write(writer, value);
+    uint8.write(writer, Number(value.governance !== undefined) + (value.aggregators?.length ? deltaAggregatorFlag : 0));
+    if (value.governance) governanceUpdate.write(writer, value.governance);
+    aggregatorUpdates.write(writer, value.aggregators);
+  },
+};
 
 export const governanceSignaturesCodec = defineList(
   defineStructure({ key_index: uint32, signature: defineFixedBytes(64) }),
@@ -86,6 +131,7 @@ const vacantProver = { proving_key: zeroKey, home_producer: 0, address: "" };
 export function listHolders({ producers }: Membership): Map<number, string> {
   return new Map(producers.flatMap(({ identity_key: key }, index) => (key === zeroKey ? [] : [[index, key] as const])));
 }
+const vacantAggregator = { identity_key: zeroKey, failure_domain: 0, address: "" };
 
 export function hashMembership(membership: Membership): string {
   return hashBytes("membership", encodeValue(membershipCodec, membership));
@@ -93,6 +139,7 @@ export function hashMembership(membership: Membership): string {
 
 /** Checks only the delta's form. The caller compares the result's hash with a final header. */
 export function applyMembershipDelta(membership: Membership, delta: MembershipDelta): Membership {
+  const aggregators = applySlotUpdates(membership.aggregators ?? [], delta.aggregators ?? [], vacantAggregator);
   return {
     epoch: String(BigInt(membership.epoch) + 1n),
     validators: applySlotUpdates(membership.validators, delta.validators, vacantValidator),
@@ -101,6 +148,7 @@ export function applyMembershipDelta(membership: Membership, delta: MembershipDe
     custody_policy: delta.custody_policy ?? membership.custody_policy,
     governance_keys: delta.governance?.keys ?? membership.governance_keys,
     governance_threshold: delta.governance?.threshold ?? membership.governance_threshold,
+    ...(aggregators.length > 0 && { aggregators }),
   };
 }
 

@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -12,10 +14,10 @@ import { Cluster } from "../support/cluster.js";
 import { type Fault, type MockRequest, startFaultyUrls } from "../support/mock-producer.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
-/** Ends epoch 0 with nonce 0 of account 9. */
-async function removeValidator(cluster: Cluster, index: number) {
+/** Ends epoch 0 with nonce 0 of account 9. `aggregators` are further updates. */
+async function removeValidator(cluster: Cluster, index: number, aggregators: unknown[] = []) {
   const delta = membershipDeltaCodec.parse(
-    { epoch: "0", validators: [{ index }], producers: [], provers: [] },
+    { epoch: "0", validators: [{ index }], producers: [], provers: [], aggregators },
     "delta",
   );
   const governanceKey = await readKeyFile(join(cluster.directory, "governance.key"));
@@ -37,7 +39,14 @@ void describe("a membership change", () => {
     const client = cluster.createClient();
     const wallet = await cluster.createWallet(1, client);
     const earlier = await wallet.pay({ idempotencyKey: "earlier", recipient: 2, amount: "1" });
-    await removeValidator(cluster, 3);
+    const listener = createServer((socket) => socket.destroy())
+      .listen(0, "127.0.0.1")
+      .unref();
+    await once(listener, "listening");
+    const address = `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+    // The base point of Ed25519.
+    const aggregator = { identity_key: `58${"66".repeat(31)}`, failure_domain: 1, address };
+    await removeValidator(cluster, 3, [{ index: 0, member: aggregator }]);
     const { receipt } = await wallet.pay({ idempotencyKey: "later", recipient: 2, amount: "1" });
     assert.equal(receipt.proof.finality.certificate.vote.epoch, "1");
 

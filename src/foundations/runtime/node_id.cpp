@@ -7,7 +7,7 @@
 namespace proofledger {
 
 const char* get_role_name(NodeRole role) {
-  constexpr std::array names{"producer", "prover", "validator", "replica", "client", "bootstrap"};
+  constexpr std::array names{"producer", "prover", "validator", "aggregator", "replica", "client", "bootstrap"};
   return names.at(static_cast<size_t>(role));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -8,7 +9,7 @@ namespace proofledger {
 
 /// An archive has the role `producer`. The roles before `replica` are those of members. A holder sees a replica as a
 /// client, and a client sees it as a producer.
-enum class NodeRole : uint8_t { producer, prover, validator, replica, client, bootstrap };
+enum class NodeRole : uint8_t { producer, prover, validator, aggregator, replica, client, bootstrap };
 constexpr NodeRole get_last_enumerator(NodeRole) {
   return NodeRole::bootstrap;
 }
@@ -16,6 +17,12 @@ inline constexpr size_t node_role_count = static_cast<size_t>(get_last_enumerato
 
 constexpr bool is_member_role(NodeRole role) {
   return role < NodeRole::replica;
+}
+inline constexpr std::array member_roles{NodeRole::producer, NodeRole::prover, NodeRole::validator,
+                                         NodeRole::aggregator};
+/// Returns true for the roles that use Channel::consensus.
+constexpr bool follows_consensus(NodeRole role) {
+  return is_member_role(role) && role != NodeRole::prover;
 }
 /// Returns true for the roles that have the ledger, and serve clients.
 constexpr bool serves_clients(NodeRole role) {
@@ -38,6 +45,9 @@ constexpr NodeId make_prover_id(uint32_t index) {
 }
 constexpr NodeId make_validator_id(uint32_t index) {
   return {NodeRole::validator, index};
+}
+constexpr NodeId make_aggregator_id(uint32_t index) {
+  return {NodeRole::aggregator, index};
 }
 
 /// The most replicas that one holder serves.

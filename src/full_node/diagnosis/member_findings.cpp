@@ -37,6 +37,12 @@ std::vector<Finding> list_member_findings(std::span<const NodeReport> reports) {
   add_finding("relays_unreachable", merge_node_lists(reports, "unreachable_relays"),
               "Relays vote, but forward no vote of their group: {}. Their addresses probably accept no connection, so "
               "other validators use the producers' few spare links. Open the port, or change the address.");
+  add_finding("aggregators_faulty", merge_node_lists(reports, "faulty_aggregators"),
+              "Aggregators have sent the leader an invalid sum of votes: {}. Validators have left them. Treat each key "
+              "as stolen, and remove the aggregator.");
+  add_finding(
+      "aggregators_isolated", list_nodes_with(reports, "hears_leader", 0),
+      "Aggregators hear no leader: {}. Their validators use a slower path. Check their links to the producers.");
   return findings;
 }
 

@@ -66,6 +66,7 @@ uint32_t ChainContext::get_member_count(NodeRole role) const {
   if (role == NodeRole::producer) return static_cast<uint32_t>(membership.producers.size());
   if (role == NodeRole::prover) return static_cast<uint32_t>(membership.provers.size());
   if (role == NodeRole::validator) return static_cast<uint32_t>(membership.validators.size());
+  if (role == NodeRole::aggregator) return static_cast<uint32_t>(membership.aggregators.size());
   return 0;
 }
 
@@ -74,7 +75,7 @@ bool ChainContext::is_member(NodeId node) const {
 }
 
 std::optional<NodeId> ChainContext::find_member(const PublicKey& identity_key) const {
-  for (const NodeRole role : {NodeRole::producer, NodeRole::prover, NodeRole::validator}) {
+  for (const NodeRole role : member_roles) {
     for (NodeId node{role, 0}; node.index < get_member_count(role); ++node.index) {
       if (get_identity_key(node) == identity_key && is_member(node)) return node;
     }
@@ -86,6 +87,7 @@ const PublicKey& ChainContext::get_identity_key(NodeId node) const {
   assert_member(*this, node);
   if (node.role == NodeRole::producer) return membership.producers[node.index].identity_key;
   if (node.role == NodeRole::prover) return membership.provers[node.index].proving_key;
+  if (node.role == NodeRole::aggregator) return membership.aggregators[node.index].identity_key;
   return membership.validators[node.index].identity_key;
 }
 
@@ -93,6 +95,7 @@ const std::string& ChainContext::get_address(NodeId node) const {
   assert_member(*this, node);
   if (node.role == NodeRole::producer) return membership.producers[node.index].address;
   if (node.role == NodeRole::prover) return membership.provers[node.index].address;
+  if (node.role == NodeRole::aggregator) return membership.aggregators[node.index].address;
   return membership.validators[node.index].address;
 }
 

@@ -114,7 +114,8 @@ SignedReport sign_report(const ChainContext& chain, const SigningKey& identity_k
 
 Status verify_report(const ChainContext& chain, const SignedReport& signed_report) {
   const auto& [report, signature] = signed_report;
-  if (report.node.role == NodeRole::prover || !chain.is_member(report.node) || is_oversized(report.state) ||
+  if ((report.node.role != NodeRole::producer && report.node.role != NodeRole::validator) ||
+      !chain.is_member(report.node) || is_oversized(report.state) ||
       !is_valid_inventory(report.state.holder, report.node.role) ||
       !verify_signature(chain.get_identity_key(report.node), hash_report(chain, report).bytes, signature)) {
     return make_error("report_invalid", "the report of {} is oversized, or not signed by that holder or validator",

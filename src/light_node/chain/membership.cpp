@@ -14,6 +14,7 @@ namespace {
 constexpr uint32_t copy_count_min = 3;
 /// The longest DNS name, a colon and a port.
 constexpr size_t address_size_max = 253 + 6;
+constexpr uint32_t has_aggregators_bit = uint32_t{1} << 31;
 constexpr ErrorCode error_code = "membership_invalid";
 
 bool is_valid_address(std::string_view address) {
@@ -73,9 +74,10 @@ class MemberValidator {
     return validate_member(path, validator.identity_key);
   }
 
-  Status validate_member(const std::string& path, const ProducerMember& producer) {
-    PROOFLEDGER_RETURN_IF_ERROR(validate_address(path, producer.address));
-    return validate_member(path, producer.identity_key);
+  /// For a producer or an aggregator.
+  Status validate_member(const std::string& path, const auto& member) {
+    PROOFLEDGER_RETURN_IF_ERROR(validate_address(path, member.address));
+    return validate_member(path, member.identity_key);
   }
 
   Status validate_member(const std::string& path, const ProverMember& prover) {
@@ -114,6 +116,23 @@ Status validate_custody_policy(const Membership& membership) {
 
 }  // namespace
 
+void Membership::encode_to(Writer& writer) const {
+  const auto write_fields = [&](const auto&... fields) { (writer.write(fields), ...); };
+  write_fields(epoch, validators, producers, provers, custody_policy, governance_keys);
+  if (aggregators.empty()) return writer.write(governance_threshold);
+  write_fields(governance_threshold | has_aggregators_bit, aggregators);
+}
+
+void Membership::decode_from(Reader& reader) {
+  const auto read_fields = [&](auto&... fields) { (reader.read(fields), ...); };
+  read_fields(epoch, validators, producers, provers, custody_policy, governance_keys, governance_threshold);
+  aggregators.clear();
+  if ((governance_threshold & has_aggregators_bit) == 0) return;
+  governance_threshold &= ~has_aggregators_bit;
+  reader.read(aggregators);
+  if (aggregators.empty()) reader.fail("list of aggregators is empty");
+}
+
 CustodyPolicy make_default_custody_policy(std::span<const ProducerMember> producers) {
   const auto holder_count = static_cast<uint32_t>(std::ranges::count(producers, false, &ProducerMember::is_vacant));
   const uint32_t fault_count = holder_count == 0 ? 0 : (holder_count - 1) / 3;
@@ -135,6 +154,7 @@ Status validate_membership(const Membership& membership) {
       validator.validate_list("producers", membership.producers, copy_count_min, producer_count_max));
   // A prover's home is not an archive, so there is at least one leader candidate.
   PROOFLEDGER_RETURN_IF_ERROR(validator.validate_list("provers", membership.provers, 1));
+  PROOFLEDGER_RETURN_IF_ERROR(validator.validate_list("aggregators", membership.aggregators, 0, aggregator_count_max));
   PROOFLEDGER_RETURN_IF_ERROR(
       validator.validate_list("governance_keys", membership.governance_keys, 0, governance_key_count_max));
   const size_t key_count = membership.governance_keys.size();

@@ -49,6 +49,17 @@ struct ProverMember {
   bool operator==(const ProverMember&) const = default;
 };
 
+/// Passes ballots to validators and sums their votes. It is not trusted, and has no stake.
+struct AggregatorMember {
+  PublicKey identity_key;
+  /// Validators measure their distance to one aggregator of each failure domain.
+  uint32_t failure_domain = 0;
+  std::string address;
+
+  bool is_vacant() const { return identity_key == PublicKey{}; }
+  bool operator==(const AggregatorMember&) const = default;
+};
+
 /// What a custody certificate must contain.
 struct CustodyPolicy {
   uint32_t signer_count_min = 0;
@@ -67,6 +78,12 @@ struct Membership {
   CustodyPolicy custody_policy;
   std::vector<PublicKey> governance_keys;
   uint32_t governance_threshold = 0;
+  std::vector<AggregatorMember> aggregators;
+
+  /// `aggregators` is encoded only if it has a slot, which the top bit of `governance_threshold` then says. That
+  /// preserves the hashes of versions before 0.3.0.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 /// With n holders and f = (n - 1) / 3: max(3, min(f + 3, n - f)) signers in three failure domains, and one archive if
@@ -81,6 +98,8 @@ inline constexpr size_t member_count_max = 16384;
 inline constexpr uint64_t total_stake_max = uint64_t{1} << 62;
 /// Holders form a full mesh. Their tables have this size, so they are valid in every epoch.
 inline constexpr size_t producer_count_max = 256;
+/// Each has a link to every producer.
+inline constexpr size_t aggregator_count_max = 32;
 inline constexpr size_t governance_key_count_max = 64;
 
 /// Returns true if `stake` is strictly more than two-thirds of `total_stake`.

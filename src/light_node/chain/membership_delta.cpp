@@ -11,6 +11,8 @@ namespace {
 
 constexpr ErrorCode malformed_code = "membership_delta_invalid";
 constexpr ErrorCode continuity_code = "membership_change_unsafe";
+constexpr uint8_t has_governance_bit = 1;
+constexpr uint8_t has_aggregators_bit = 2;
 
 Status check_delta_epoch(const Membership& membership, const MembershipDelta& delta) {
   if (delta.epoch != membership.epoch) {
@@ -53,6 +55,7 @@ std::map<PublicKey, NodeId> map_key_slots(const Membership& membership) {
   insert_keys(NodeRole::validator, membership.validators, &ValidatorMember::identity_key);
   insert_keys(NodeRole::producer, membership.producers, &ProducerMember::identity_key);
   insert_keys(NodeRole::prover, membership.provers, &ProverMember::proving_key);
+  insert_keys(NodeRole::aggregator, membership.aggregators, &AggregatorMember::identity_key);
   for (const PublicKey& key : membership.governance_keys) slots.emplace(key, NodeId{NodeRole::client, 0});
   return slots;
 }
@@ -143,6 +146,27 @@ Status check_holder_continuity(const Membership& current, const Membership& next
 
 }  // namespace
 
+void MembershipDelta::encode_to(Writer& writer) const {
+  const auto write_fields = [&](const auto&... fields) { (writer.write(fields), ...); };
+  write_fields(
+      epoch, validators, producers, provers, custody_policy,
+      static_cast<uint8_t>((governance ? has_governance_bit : 0) | (aggregators.empty() ? 0 : has_aggregators_bit)));
+  if (governance) writer.write(*governance);
+  if (!aggregators.empty()) writer.write(aggregators);
+}
+
+void MembershipDelta::decode_from(Reader& reader) {
+  *this = {};
+  uint8_t flags = 0;
+  const auto read_fields = [&](auto&... fields) { (reader.read(fields), ...); };
+  read_fields(epoch, validators, producers, provers, custody_policy, flags);
+  if (flags > (has_governance_bit | has_aggregators_bit)) return reader.fail("delta has an unknown flag");
+  if ((flags & has_governance_bit) != 0) reader.read(governance.emplace());
+  if ((flags & has_aggregators_bit) == 0) return;
+  reader.read(aggregators);
+  if (aggregators.empty()) reader.fail("list of aggregator updates is empty");
+}
+
 Status apply_slot_updates(Membership& membership, const MembershipDelta& delta) {
   PROOFLEDGER_RETURN_IF_ERROR(check_delta_epoch(membership, delta));
   if (const size_t size = encode(delta).size(); size > membership_delta_size_max) {
@@ -151,6 +175,7 @@ Status apply_slot_updates(Membership& membership, const MembershipDelta& delta) 
   PROOFLEDGER_RETURN_IF_ERROR(apply_updates("validators", membership.validators, delta.validators));
   PROOFLEDGER_RETURN_IF_ERROR(apply_updates("producers", membership.producers, delta.producers));
   PROOFLEDGER_RETURN_IF_ERROR(apply_updates("provers", membership.provers, delta.provers));
+  PROOFLEDGER_RETURN_IF_ERROR(apply_updates("aggregators", membership.aggregators, delta.aggregators));
   if (delta.custody_policy) membership.custody_policy = *delta.custody_policy;
   if (delta.governance) {
     membership.governance_keys = delta.governance->keys;

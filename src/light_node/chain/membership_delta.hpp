@@ -29,6 +29,13 @@ struct ProverUpdate {
   bool operator==(const ProverUpdate&) const = default;
 };
 
+struct AggregatorUpdate {
+  uint32_t index = 0;
+  std::optional<AggregatorMember> member;
+
+  bool operator==(const AggregatorUpdate&) const = default;
+};
+
 struct GovernanceUpdate {
   std::vector<PublicKey> keys;
   uint32_t threshold = 0;
@@ -45,7 +52,12 @@ struct MembershipDelta {
   std::vector<ProverUpdate> provers;
   std::optional<CustodyPolicy> custody_policy;
   std::optional<GovernanceUpdate> governance;
+  std::vector<AggregatorUpdate> aggregators;
 
+  /// `aggregators` is encoded only if it is not empty, which bit 1 of the presence byte of `governance` then says.
+  /// Versions before 0.3.0 refused that bit, so their blocks and hand-overs keep their meaning.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
   bool operator==(const MembershipDelta&) const = default;
 };
 

@@ -1,14 +1,17 @@
 #include "consensus/consensus_context.hpp"
 
+#include <algorithm>
+
 namespace proofledger {
 namespace {
 
 /// At peak each subscriber takes about 0.3 Mbit/s of a relay's uplink, which has 10.
 constexpr size_t relay_fallback_count_max = 8;
 /// One thread for each ballot in flight, one for provisional quorums, and one for certificates and proofs.
-constexpr unsigned producer_crypto_thread_count = pipeline_depth + 2;
+constexpr unsigned server_crypto_thread_count = pipeline_depth + 2;
 /// A proposal's justify and its extension are verified in parallel.
 constexpr unsigned validator_crypto_thread_count = 2;
+constexpr int standby_interval_factor = 4;
 
 }  // namespace
 
@@ -19,22 +22,12 @@ ConsensusContext::ConsensusContext(const Runtime& node_runtime, EpochStart epoch
       chain(*epoch.chain),
       settings(consensus_settings),
       self(node),
-      topology(chain, epoch.layout, settings.direct_fan_out != 0),
+      topology(chain, epoch.layout),
       links(runtime, topology, self,
-            self.role == NodeRole::producer
-                ? Links::Limits{settings.fallback_validator_count_max, settings.direct_validator_count_max}
-                : Links::Limits{.fallback_count_max = relay_fallback_count_max}),
-      hub_selector({.runtime = runtime,
-                    .topology = topology,
-                    .self = self,
-                    .send_ping = [this](NodeId relay, Ping ping) { send(relay, ping); },
-                    .send_to_producers =
-                        [this](RoundTripReport report) {
-                          links.send_to_upstreams(encode_consensus_message(std::move(report)));
-                        }}),
-      crypto_queue(runtime.scheduler.create_job_queue("consensus", self.role == NodeRole::producer
-                                                                       ? producer_crypto_thread_count
-                                                                       : validator_crypto_thread_count)) {}
+            self.role == NodeRole::producer ? settings.fallback_validator_count_max : relay_fallback_count_max),
+      crypto_queue(runtime.scheduler.create_job_queue(
+          "consensus", self.role == NodeRole::validator ? validator_crypto_thread_count : server_crypto_thread_count)) {
+}
 
 Duration ConsensusContext::estimate_push_duration(size_t proof_count) const {
   if (topology.get_relays().empty()) return 0s;
@@ -48,17 +41,11 @@ Duration ConsensusContext::estimate_relay_delay() const {
   return std::chrono::floor<std::chrono::seconds>(estimate_push_duration(extension_proof_count_max) / 2);
 }
 
-// The sums of hubs complete most quorums, so their path gets most of the 4,000 batches a second that the leader
-// receives.
-Duration ConsensusContext::select_provisional_interval(const HubList& hubs, View view) const {
-  const Duration interval = settings.provisional_vote_interval;
-  if (self.role == NodeRole::validator) {
-    return topology.find_hub(hubs, self.index).value_or(self) == self ? interval : 2 * interval;
-  }
-  if (hubs.empty() || settings.direct_validator_count_max == 0) return interval / 2;
-  const std::vector<ProducerMember>& producers = chain.membership.producers;
-  const bool serves_hubs = producers[self.index].failure_domain == producers[chain.get_leader(view)].failure_domain;
-  return serves_hubs ? interval / 8 : interval;
+// Beside aggregators, the relays' sums complete a quorum only after a fault, and would otherwise just load the leader.
+Duration ConsensusContext::select_provisional_interval() const {
+  const bool has_aggregators = !std::ranges::all_of(chain.membership.aggregators, &AggregatorMember::is_vacant);
+  const Duration interval = settings.provisional_vote_interval * (has_aggregators ? standby_interval_factor : 1);
+  return self.role == NodeRole::validator ? interval : std::min(interval / 2, settings.provisional_vote_interval);
 }
 
 Hash ConsensusContext::draw_hash() const {

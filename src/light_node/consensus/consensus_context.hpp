@@ -3,7 +3,6 @@
 #include "chain/epoch_source.hpp"
 #include "consensus/messages.hpp"
 #include "consensus/settings.hpp"
-#include "overlay/hub_selector.hpp"
 #include "overlay/links.hpp"
 
 namespace proofledger {
@@ -35,8 +34,8 @@ struct ConsensusContext {
   /// Returns the whole seconds for which the largest proposal can hold up other messages on a relay's uplink, if the
   /// uplink has twice relay_uplink_kbit_s: 0 for proofs of a few kilobytes, and 8 for 256 KiB and groups of 20.
   Duration estimate_relay_delay() const;
-  /// Returns the shortest time between this node's batches of provisional votes. `view` is ignored if `hubs` is empty.
-  Duration select_provisional_interval(const HubList& hubs, View view) const;
+  /// Returns the shortest time between this node's batches of provisional votes.
+  Duration select_provisional_interval() const;
   void send(NodeId peer, const ConsensusMessage& message) const { links.send(peer, encode_consensus_message(message)); }
 
   Runtime runtime;
@@ -46,8 +45,6 @@ struct ConsensusContext {
   const NodeId self;
   const Topology topology;
   Links links;
-  /// Idle on a validator.
-  HubSelector hub_selector;
   /// Runs all BLS work and proof verification.
   JobQueue& crypto_queue;
 };

@@ -5,7 +5,7 @@
 
 namespace proofledger {
 
-/// A producer's or a validator's part in the consensus of one epoch.
+/// A producer's, validator's or aggregator's part in the consensus of one epoch.
 class ConsensusEngine : public Node {
  public:
   virtual ConsensusState get_consensus_state() const = 0;

@@ -104,12 +104,12 @@ void EpochSwitch::on_disconnected(NodeId peer) {
   tracker_.on_disconnected(peer);
   engine_peers_.erase(peer);
   recovery_->remove_peer(peer);
-  if (peer.role == NodeRole::producer || peer.role == NodeRole::validator) engine_->on_disconnected(peer);
+  if (follows_consensus(peer.role)) engine_->on_disconnected(peer);
 }
 
 Status EpochSwitch::on_message(NodeId peer, Channel channel, ByteSpan message) {
   if (channel == Channel::membership) return tracker_.on_message(peer, channel, message);
-  if (peer.role != NodeRole::producer && peer.role != NodeRole::validator) {
+  if (!follows_consensus(peer.role)) {
     return make_error("message_not_allowed", "{} may not send consensus messages", format_node_id(peer));
   }
   if (is_stopping_ || !tracker_.is_in_same_epoch(peer)) return {};

@@ -150,7 +150,7 @@ void FinalityTracker::append_proof(FinalityProof proof) {
 }
 
 bool FinalityTracker::has_header_retention() const {
-  return context_.self.role == NodeRole::validator && context_.settings.header_retention_count != 0;
+  return context_.self.role != NodeRole::producer && context_.settings.header_retention_count != 0;
 }
 
 void FinalityTracker::prune_old_headers(Height last_height) {

@@ -41,15 +41,10 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
            .crypto_queue = context.crypto_queue,
            .flush_interval = context.settings.vote_flush_interval /
                              (context.self.role == NodeRole::producer ? producer_flush_divisor : 1),
-           .provisional_interval = context.select_provisional_interval({}, 0),
+           .provisional_interval = context.select_provisional_interval(),
            .is_relay = context.self.role == NodeRole::validator,
            .send_up =
-               [this](VoteBatch batch) {
-                 const bool is_provisional = batch.is_provisional;
-                 const SharedBytes message = encode_consensus_message(std::move(batch));
-                 if (is_provisional) return context_.links.send_to_nearest_parent(message);
-                 context_.links.send_to_parents(message);
-               },
+               [this](VoteBatch batch) { context_.links.send_to_parents(encode_consensus_message(std::move(batch))); },
            .on_quorum = [this](const Hash& digest, const AggregateSignature& sum) { adopt_quorum(digest, sum); }}),
       challenge_router_({.scheduler = context.runtime.scheduler,
                          .chain = context.chain,
@@ -93,7 +88,6 @@ void Follower::adopt_epoch_base() {
 void Follower::inherit_state(const Follower& previous) {
   headers_.copy_headers(previous.headers_);
   restart_.inherit_state(previous.restart_);
-  hubs_ = previous.hubs_;
 }
 
 void Follower::restore_state(View view, const QuorumCertificate& certificate) {
@@ -111,7 +105,6 @@ void Follower::remove_peer(NodeId peer) {
 
 void Follower::run_maintenance() {
   challenge_router_.remove_expired();
-  context_.hub_selector.measure_round_trips();
   if (restart_.is_report_due()) restart_.report_challenge(get_pending_join().has_value());
   finality_.advance();
   lock_proofs_.run_maintenance();
@@ -310,8 +303,6 @@ void Follower::publish_certificate(const QuorumCertificate& certificate) {
 }
 
 void Follower::forward_heartbeat(NodeId source, const SignedHeartbeat& heartbeat) {
-  hubs_ = heartbeat.heartbeat.hubs;
-  aggregator_.set_provisional_interval(context_.select_provisional_interval(hubs_, heartbeat.heartbeat.view));
   aggregator_.set_verification_deferred(heartbeat.heartbeat.defers_verification && !get_pending_join());
   // The heartbeat names the certificate, so every validator would request it.
   forwarder_.send_held_certificate();
@@ -357,7 +348,6 @@ void Follower::add_status(NodeStatus& status) const {
   status.numbers["finality_age_ms"] = (context_.get_time() - certificates_.get_finality_time()) / 1ms;
   status.numbers["repaired_headers_total"] = header_repairer_.get_repaired_count();
   status.numbers["subscriber_count"] = context_.links.get_subscriber_count();
-  status.numbers["direct_subscriber_count"] = context_.links.get_direct_subscriber_count();
   status.numbers["vote_penalties_total"] = aggregator_.get_penalty_count();
   status.numbers["invalid_provisional_quorums_total"] = aggregator_.get_invalid_sum_count();
 }

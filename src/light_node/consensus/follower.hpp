@@ -1,7 +1,7 @@
 #pragma once
 
-// What validators and producers have in common: they follow the leader's ballots and certificates, push them down the
-// overlay, carry votes and challenges up, and track finality. A follower signs nothing.
+// What validators, aggregators and producers have in common: they follow the leader's ballots and certificates, push
+// them down the overlay, carry votes and challenges up, and track finality. A follower signs nothing.
 
 #include <deque>
 
@@ -37,8 +37,11 @@ class FollowerListener {
   /// Called for each copy of the latest heartbeat, with the time when its first copy arrived.
   virtual void on_heartbeat_delivered(NodeId /*peer*/, TimePoint /*first_arrival_time*/) {}
   virtual void on_proposal_announced(NodeId /*peer*/, const BallotId& /*ballot*/) {}
-  /// Called for the first copy of each authentic proposal.
-  virtual void on_proposal_delivered(NodeId /*peer*/) {}
+  /// Called for each copy of a recent, authentic proposal.
+  virtual void on_proposal_delivered(NodeId /*peer*/, bool /*is_first_copy*/) {}
+  virtual void on_pong(NodeId /*peer*/, const Pong& /*pong*/) {}
+  /// For an aggregator, with the votes of a subscriber.
+  virtual Status on_votes(NodeId /*peer*/, const VoteBatch& /*batch*/) { return {}; }
   /// A path of this node's own challenge has arrived.
   virtual void on_challenge_path() {}
   virtual void on_challenge_paths(NodeId /*peer*/, const ChallengePaths& /*paths*/) {}
@@ -114,8 +117,6 @@ class Follower {
   /// Returns true if an earlier epoch has shown that no previous process of this node ran the current one.
   bool is_first_process() const { return restart_.is_first_process(); }
   SyncState get_sync_state() const;
-  /// Returns those of the latest heartbeat.
-  const HubList& get_hubs() const { return hubs_; }
   VoteAggregator& get_aggregator() { return aggregator_; }
   const VoteAggregator& get_aggregator() const { return aggregator_; }
   ChallengeRouter& get_challenge_router() { return challenge_router_; }
@@ -186,7 +187,6 @@ class Follower {
   Rank equivocation_rank_;
   HeartbeatCursor certified_heartbeat_;
   HeartbeatCursor pending_heartbeat_;
-  HubList hubs_;
   /// When apply_voting_rules() last changed the locked block.
   TimePoint lock_time_ = TimePoint::min();
   TimePoint next_lock_report_time_ = TimePoint::min();

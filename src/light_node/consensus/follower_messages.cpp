@@ -31,7 +31,7 @@ Status FollowerListener::on_producer_status(NodeId peer, const ProducerStatus&) 
 }
 
 Status Follower::handle_message(NodeId peer, Channel channel, ByteSpan bytes) {
-  if (channel != Channel::consensus || (peer.role != NodeRole::producer && peer.role != NodeRole::validator)) {
+  if (channel != Channel::consensus || !follows_consensus(peer.role)) {
     return make_error("message_not_allowed", "{} may not send consensus messages", format_node_id(peer));
   }
   if (guard_.is_banned(peer)) return {};
@@ -50,6 +50,7 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
   PROOFLEDGER_RETURN_IF_ERROR(message);
   const bool is_upstream = context_.links.is_upstream(peer);
   const bool is_downstream = context_.links.is_downstream(peer);
+  const bool is_aggregator = context_.self.role == NodeRole::aggregator;
   return std::visit(
       Overloaded{
           [&](SignedProposal& proposal) {
@@ -83,32 +84,33 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
             return Status();
           },
           [&](VoteBatch& batch) {
-            if (!is_downstream && !context_.topology.is_hub_candidate(context_.self, peer)) return Status();
-            return aggregator_.add_votes(peer, std::move(batch));
+            if (!is_downstream || peer.role == NodeRole::aggregator) return Status();
+            return is_aggregator ? listener_.on_votes(peer, batch) : aggregator_.add_votes(peer, std::move(batch));
+          },
+          [&](VoteSum& sum) {
+            return is_downstream && peer.role == NodeRole::aggregator ? aggregator_.add_sum(peer.index, sum) : Status();
           },
           [&](Ping& ping) {
-            if (is_upstream && guard_.try_admit(peer)) context_.send(peer, Pong{ping.nonce});
+            if (is_aggregator && guard_.try_admit(peer)) context_.send(peer, Pong{ping.nonce});
             return Status();
           },
           [&](Pong& pong) {
-            context_.hub_selector.handle_pong(peer, pong);
-            return Status();
-          },
-          [&](RoundTripReport& report) {
-            if (is_upstream && is_downstream) context_.hub_selector.handle_report(peer, report);
+            listener_.on_pong(peer, pong);
             return Status();
           },
           [&](JoinRefusal& refusal) { return is_downstream ? handle_join_refusal(peer, refusal) : Status(); },
           [&](LockReport& report) { return is_downstream ? handle_lock_report(peer, report) : Status(); },
           [&](LockProof& proof) {
-            // Producers are upstreams of each other, so they repeat only what a validator has repeated.
-            if (is_downstream && peer.role == NodeRole::validator) lock_proofs_.request_forwarding();
+            // Producers are upstreams of each other, so they repeat only what a subscriber has repeated.
+            if (is_downstream && peer.role != NodeRole::producer) lock_proofs_.request_forwarding();
             return is_downstream || is_upstream ? handle_lock_proof(peer, proof) : Status();
           },
           [&](LockClaim& claim) { return is_downstream || is_upstream ? handle_lock_claim(peer, claim) : Status(); },
           [&](ViewReport& report) { return is_downstream ? handle_view_report(peer, report) : Status(); },
           [&](ChallengeReport& report) {
-            if (is_downstream) challenge_router_.add_report(peer, report);
+            // Aggregators are untrusted and serve everybody, so no quota of challenges would suit them.
+            if (is_downstream && !is_aggregator && peer.role != NodeRole::aggregator)
+              challenge_router_.add_report(peer, report);
             return Status();
           },
           [&](HeaderRequest& request) {
@@ -142,10 +144,11 @@ Status Follower::handle_proposal(NodeId peer, SignedProposal proposal) {
   }
   const Vote vote = make_vote(context_.chain, proposal.proposal);
   const auto known = get_proposals().find(rank.round);
-  if (known == get_proposals().end() ? proposals_.is_full()
-                                     : known->second->vote == vote || rank == equivocation_rank_) {
+  if (known != get_proposals().end() && known->second->vote == vote) {
+    listener_.on_proposal_delivered(peer, /*is_first_copy=*/false);
     return {};
   }
+  if (known == get_proposals().end() ? proposals_.is_full() : rank == equivocation_rank_) return {};
   const Status shape = check_proposal_shape(proposal.proposal, vote, view_certificate_->join);
   if ((!shape || known != get_proposals().end()) && !guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_leader_signature(
@@ -162,7 +165,7 @@ Status Follower::handle_proposal(NodeId peer, SignedProposal proposal) {
     listener_.on_proposal_rejected(rank.view, shape.error());
   } else {
     adopt_proposal(peer, std::move(proposal), vote);
-    listener_.on_proposal_delivered(peer);
+    listener_.on_proposal_delivered(peer, /*is_first_copy=*/true);
   }
   return {};
 }
@@ -227,8 +230,8 @@ Status Follower::handle_lock_report(NodeId peer, const LockReport& report) {
 
 Status Follower::handle_lock_claim(NodeId peer, const LockClaim& claim) {
   if (lock_claims_.is_new(claim) && guard_.try_admit(peer)) PROOFLEDGER_RETURN_IF_ERROR(lock_claims_.add_claim(claim));
-  // Producers are upstreams of each other, so they repeat only what a validator has repeated.
-  if (peer.role == NodeRole::validator) lock_claims_.forward_claim(claim.validator_index);
+  // Producers are upstreams of each other, so they repeat only what a subscriber has repeated.
+  if (peer.role != NodeRole::producer) lock_claims_.forward_claim(claim.validator_index);
   return {};
 }
 
@@ -256,7 +259,7 @@ Status Follower::handle_view_report(NodeId peer, const ViewReport& report) {
   if (view_limiter_.limit_view(view, now) != view) return {};
   reported_view_ = view;
   next_view_report_time_ = now + view_report_interval_min;
-  if (peer.role == NodeRole::validator) context_.links.send_to_upstreams(encode_consensus_message(report));
+  if (peer.role != NodeRole::producer) context_.links.send_to_upstreams(encode_consensus_message(report));
   listener_.on_view_reported(view, report.view_requests);
   return {};
 }
@@ -299,6 +302,8 @@ Status Follower::handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_hea
       context_.chain, heartbeat.view, hash_heartbeat(context_.chain, heartbeat), signed_heartbeat.signature));
   const size_t bitmap_size = SignerSet::create_empty(context_.chain.membership.validators.size()).bits.size();
   if (!check_sync_state(heartbeat.state) || heartbeat.tallies.size() > sync_ballot_count_max ||
+      heartbeat.aggregation_faults.excluded_voters.bits.size() > bitmap_size ||
+      heartbeat.aggregation_faults.faulty_aggregators.size() > aggregator_count_max ||
       std::ranges::any_of(heartbeat.tallies,
                           [&](const Tally& tally) { return tally.counted.bits.size() != bitmap_size; })) {
     return {};
@@ -335,7 +340,9 @@ void Follower::request_sync(NodeId peer) const {
 Status Follower::handle_sync_request(NodeId peer, const SyncRequest& request) {
   const SyncState& state = request.state;
   PROOFLEDGER_RETURN_IF_ERROR(check_sync_state(state));
-  if (peer.role == NodeRole::validator) PROOFLEDGER_RETURN_IF_ERROR(context_.links.add_subscriber(peer, request.mode));
+  if (peer.role == NodeRole::validator ||
+      (peer.role == NodeRole::aggregator && context_.self.role == NodeRole::producer))
+    PROOFLEDGER_RETURN_IF_ERROR(context_.links.add_subscriber(peer, request.mode));
   if (!context_.links.is_downstream(peer) || !guard_.try_admit(peer)) return {};
 
   if (get_certified_view() > state.certified_view) context_.send(peer, *view_certificate_);

@@ -18,6 +18,8 @@ constexpr Duration confirmation_interval = 1s;
 /// makes nodes fetch and send again.
 constexpr Duration slow_ballot_age = 300ms;
 constexpr Duration slow_heartbeat_interval = 150ms;
+/// With fewer, the verified path costs little.
+constexpr size_t deferral_relay_count_min = 8;
 
 }  // namespace
 
@@ -227,17 +229,19 @@ void Leader::send_heartbeat() {
       heartbeat.tallies.push_back({.digest = ballot.digest});
   }
   ballot_times_ = std::move(ballot_times);
-  const VoteAggregator& aggregator = dependencies_.follower.get_aggregator();
+  VoteAggregator& aggregator = dependencies_.follower.get_aggregator();
   // With large proofs, the path of the votes is a small part of a round.
-  const bool uses_hubs = context.topology.get_supergroup_count() != 0 && context.estimate_relay_delay() == 0s;
-  heartbeat.defers_verification = uses_hubs && heartbeat.tallies.empty() && aggregator.may_defer_verification();
+  heartbeat.defers_verification = context.topology.get_relays().size() >= deferral_relay_count_min &&
+                                  context.estimate_relay_delay() == 0s && heartbeat.tallies.empty() &&
+                                  aggregator.may_defer_verification();
   const bool ends_deferral = aggregator.is_verification_deferred() && !heartbeat.defers_verification;
-  if (!ends_deferral &&
+  heartbeat.aggregation_faults = aggregator.get_sums().get_faults();
+  if (!ends_deferral && heartbeat.aggregation_faults == sent_faults_ &&
       now < heartbeat_time_ + (heartbeat.tallies.empty() ? idle_heartbeat_interval : slow_heartbeat_interval)) {
     return;
   }
 
-  if (uses_hubs) heartbeat.hubs = context.hub_selector.select_hubs(dependencies_.follower.get_hubs());
+  sent_faults_ = heartbeat.aggregation_faults;
   if (now >= confirmation_time_ + confirmation_interval) {
     for (const auto& [holder_index, confirmation] : confirmations_) heartbeat.confirmations.push_back(confirmation);
     heartbeat.confirmations = select_confirmation_quorum(context.chain, view_, std::move(heartbeat.confirmations));

@@ -78,6 +78,7 @@ class Leader {
   /// When each open ballot was sent.
   std::map<Hash, TimePoint> ballot_times_;
   uint64_t heartbeat_sequence_ = 0;
+  AggregationFaults sent_faults_;
   TimePoint heartbeat_time_ = TimePoint::min();
   /// By the holder that sent it.
   std::map<uint32_t, FinalityConfirmation> confirmations_;

@@ -129,7 +129,8 @@ struct SyncState {
   std::vector<BallotId> ballots;
 };
 
-/// Asks for the certificates and ballots that `state` lacks. From a validator, it also subscribes to later ones.
+/// Asks for the certificates and ballots that `state` lacks. From a validator or aggregator, it also subscribes to
+/// later ones.
 struct SyncRequest {
   SyncState state;
   SubscriptionMode mode = SubscriptionMode::push;
@@ -151,8 +152,7 @@ struct Heartbeat {
   uint64_t sequence = 0;
   SyncState state;
   std::vector<Tally> tallies;
-  /// Empty if no hubs are in use.
-  HubList hubs;
+  AggregationFaults aggregation_faults;
   /// Provisional sums suffice, so forwarders need not verify votes. See VoteAggregator::set_verification_deferred().
   bool defers_verification = false;
   /// Of a release quorum, about once a second, and otherwise empty.
@@ -227,8 +227,8 @@ struct FinalityRequest {
 using ConsensusMessage =
     std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal, ViewCertificate,
                  SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport, ChallengePaths, HeaderRequest,
-                 HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, RoundTripReport,
-                 LockReport, ViewReport, Acknowledgement, LockProof, LockClaim>;
+                 HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, VoteSum, LockReport,
+                 ViewReport, Acknowledgement, LockProof, LockClaim>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);

@@ -122,6 +122,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     NodeStatus status;
     follower_.add_status(status);
     add_stake_status(status);
+    add_aggregator_status(status);
     status.numbers["view"] = pacemaker_.get_view();
     status.numbers["views_started_total"] = started_view_count_;
     status.numbers["proposals_rejected_total"] = rejected_proposal_count_;
@@ -175,6 +176,19 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     status.numbers["stake_online"] = online_stake;
     status.node_lists["unreachable_relays"] = participation.list_unreachable_relays();
     status.numbers["unreachable_relay_count"] = status.node_lists["unreachable_relays"].size();
+  }
+
+  void add_aggregator_status(NodeStatus& status) const {
+    const SumCollector& sums = follower_.get_aggregator().get_sums();
+    status.numbers["aggregated_quorums_total"] = sums.get_quorum_count();
+    status.node_lists["faulty_aggregators"] = sums.list_faulty_aggregators();
+    status.numbers["faulty_aggregator_count"] = status.node_lists["faulty_aggregators"].size();
+    // Aggregators dial no archive.
+    if (context_.chain.membership.producers[context_.self.index].is_archive) return;
+    status.numbers["aggregator_count"] =
+        std::ranges::count(context_.chain.membership.aggregators, false, &AggregatorMember::is_vacant);
+    status.numbers["live_aggregator_count"] =
+        std::ranges::count(context_.links.list_subscribers(), NodeRole::aggregator, &NodeId::role);
   }
 
   void inherit_voters(const EpochEngine& previous) {

@@ -22,6 +22,8 @@ bool RestartTracker::is_first_process_after_epoch(const ChainContext& later_chai
 }
 
 void RestartTracker::report_challenge(bool is_view_changing) {
+  // It signs nothing.
+  if (context_.self.role == NodeRole::aggregator) return;
   // If finality stalls after a certificate covered the challenge, only a Join that covers it too can restore a quorum.
   if (recovery_height_ || (challenge_.is_covered() && !is_view_changing)) return;
   next_report_time_ = context_.get_time() + report_interval;

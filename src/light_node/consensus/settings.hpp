@@ -29,13 +29,6 @@ struct ConsensusSettings {
   /// is off because it doubles the traffic. Turn it on where links are fast and unmetered; see
   /// journal/decisions/network/fan-out.md.
   uint32_t redundant_push = 0;
-  /// 1 connects validators directly to producers although the membership has relays; all nodes must agree. It saves two
-  /// hops a round, and is off because a producer's traffic then grows with the validator count. Turn it on for a few
-  /// hundred validators or fewer; see journal/decisions/network/fan-out.md.
-  uint32_t direct_fan_out = 0;
-  /// Hybrid fan-out: spare connections of each producer for validators whose votes come too late through relays. Each
-  /// takes about 0.3 Mbit/s at peak. With 0, a producer offers none and a validator asks for none.
-  uint32_t direct_validator_count_max = 32;
   /// Proposals that a leader has in flight: 1 or 2. 1 halves the validators' CPU time and traffic, and is off because
   /// it adds about 100 ms to the slowest blocks. Choose it for weak or metered validators; see
   /// journal/decisions/network/fan-out.md.
@@ -61,8 +54,6 @@ struct ConsensusSettings {
     visit("certificate_hold_ms", certificate_hold);
     visit("relay_uplink_kbit_s", relay_uplink_kbit_s, 100);
     visit("redundant_push", redundant_push);
-    visit("direct_fan_out", direct_fan_out);
-    visit("direct_validator_count_max", direct_validator_count_max);
     visit("open_proposal_count_max", open_proposal_count_max);
     visit("fallback_validator_count_max", fallback_validator_count_max);
     visit("header_retention_count", header_retention_count);

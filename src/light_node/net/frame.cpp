@@ -18,18 +18,21 @@ uint32_t get_channel_mask(NodeRole first, NodeRole second) {
   if (first > second) std::swap(first, second);
   const uint32_t common_mask = make_channel_mask(membership);
   if (second == NodeRole::bootstrap) return common_mask;
-  if (first == NodeRole::validator && second == NodeRole::validator) return common_mask | make_channel_mask(consensus);
+  if (first == NodeRole::validator && follows_consensus(second)) return common_mask | make_channel_mask(consensus);
   if (first == NodeRole::replica && second == NodeRole::client) return common_mask | make_channel_mask(client);
   if (first != NodeRole::producer) return 0;
   constexpr std::array masks_by_role{make_channel_mask(consensus, ordering, proving, bulk, snapshot),
-                                     make_channel_mask(proving), make_channel_mask(consensus),
-                                     make_channel_mask(client, replication), make_channel_mask(client, replication)};
+                                     make_channel_mask(proving),
+                                     make_channel_mask(consensus),
+                                     make_channel_mask(consensus),
+                                     make_channel_mask(client, replication),
+                                     make_channel_mask(client, replication)};
   return common_mask | masks_by_role.at(static_cast<size_t>(second));
 }
 
 size_t get_message_size_max(const ChainContext& chain, NodeRole sender) {
   if (sender == NodeRole::client || sender == NodeRole::bootstrap) return size_t{1} << 20;
-  if (sender != NodeRole::validator) return message_size_max;
+  if (sender != NodeRole::validator && sender != NodeRole::aggregator) return message_size_max;
   const size_t proofs_size = extension_proof_count_max * chain.genesis.proof_profile.proof_size;
   const size_t headers_size = finality_header_count_max * sizeof(BlockHeader);
   // Covers the rest of either message: certificates with their signer bitmaps, and a proposal's headers.

@@ -46,10 +46,13 @@ constexpr uint32_t get_failure_domain_site(uint32_t failure_domain) {
   return failure_domain % site_count;
 }
 
-/// Returns the site of a holder's failure domain, or that of a prover's home producer. Validators are spread evenly,
-/// and so is every tenth of them, which is a relay in a generated cluster. `member` must have a slot in `membership`.
+/// Returns the site of a holder's or aggregator's failure domain, or that of a prover's home producer. Validators are
+/// spread evenly, and so is every tenth of them, which is a relay in a generated cluster. `member` must have a slot in
+/// `membership`.
 inline uint32_t get_member_site(const Membership& membership, NodeId member) {
   if (member.role == NodeRole::validator) return (member.index + member.index / 10) % site_count;
+  if (member.role == NodeRole::aggregator)
+    return get_failure_domain_site(membership.aggregators.at(member.index).failure_domain);
   const uint32_t producer_index =
       member.role == NodeRole::prover ? membership.provers.at(member.index).home_producer : member.index;
   return get_failure_domain_site(membership.producers.at(producer_index).failure_domain);

@@ -35,7 +35,7 @@ struct TopLevelSettings {
   std::string site_profile = "none";
   std::string log_level = "info";
   std::string log_file;
-  uint32_t network_thread_count = serves_clients(expected_role) ? 2 : 0;
+  uint32_t network_thread_count = serves_clients(expected_role) || expected_role == NodeRole::aggregator ? 2 : 0;
 
   void visit_settings(SettingsTable& visit) {
     visit("role", role);

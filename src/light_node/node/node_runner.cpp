@@ -42,7 +42,7 @@ HostOptions make_host_options(const NodeEnvironment& environment) {
                       .link_loss_percent = config.link_loss_percent,
                       .site_profile = config.site_profile};
   if (config.self.role == NodeRole::replica) options.client_site = get_failure_domain_site(config.self.index);
-  if (!serves_clients(config.self.role)) options.handshake_count_max = 128;
+  if (!serves_clients(config.self.role) && config.self.role != NodeRole::aggregator) options.handshake_count_max = 128;
   return options;
 }
 

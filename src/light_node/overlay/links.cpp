@@ -14,18 +14,17 @@ constexpr Duration fallback_eviction_age = 10s;
 
 }  // namespace
 
-Links::Links(const Runtime& runtime, const Topology& topology, NodeId self, Limits limits)
+Links::Links(const Runtime& runtime, const Topology& topology, NodeId self, size_t fallback_count_max)
     : runtime_(runtime),
       topology_(topology),
       self_(self),
-      limits_(limits),
+      fallback_count_max_(fallback_count_max),
       fallback_limiter_(fallback_admission_interval, fallback_admission_burst) {}
 
 void Links::remove_peer(NodeId peer) {
   upstreams_.erase(peer);
   subscribers_.erase(peer);
   fallback_subscribers_.erase(peer);
-  direct_subscribers_.erase(peer);
 }
 
 std::vector<NodeId> Links::set_upstream_modes(UpstreamModes modes) {
@@ -46,32 +45,15 @@ Status Links::add_subscriber(NodeId peer, SubscriptionMode mode) {
   if (self_.role == NodeRole::validator && !topology_.is_relay(self_)) {
     return make_error("not_a_relay", "{} is not a relay", format_node_id(self_));
   }
-  if (!subscribers_.contains(peer) && std::ranges::count(topology_.get_home_upstreams(peer.index), self_) == 0) {
-    PROOFLEDGER_RETURN_IF_ERROR(mode == SubscriptionMode::direct ? admit_direct_subscriber(peer)
-                                                                 : admit_fallback_subscriber(peer));
+  if (mode == SubscriptionMode::none) {
+    subscribers_.erase(peer);
+    fallback_subscribers_.erase(peer);
+    return {};
   }
+  const bool is_assigned = self_.role == NodeRole::aggregator || peer.role == NodeRole::aggregator ||
+                           std::ranges::count(topology_.get_home_upstreams(peer.index), self_) != 0;
+  if (!is_assigned && !subscribers_.contains(peer)) PROOFLEDGER_RETURN_IF_ERROR(admit_fallback_subscriber(peer));
   subscribers_[peer] = mode;
-  return {};
-}
-
-void Links::evict_subscriber(NodeId peer) {
-  remove_peer(peer);
-  runtime_.transport.disconnect(peer);
-}
-
-Status Links::admit_direct_subscriber(NodeId peer) {
-  // A relay asks as a hub, which carries the votes of a whole supergroup. It may be lying, so members keep half.
-  const auto is_relay = [&](NodeId node) { return topology_.is_relay(node); };
-  const size_t relay_count = std::ranges::count_if(direct_subscribers_, is_relay);
-  if (direct_subscribers_.size() >= limits_.direct_count_max && is_relay(peer) &&
-      2 * relay_count < limits_.direct_count_max) {
-    evict_subscriber(*std::ranges::find_if_not(direct_subscribers_, is_relay));
-  }
-  if (direct_subscribers_.size() >= limits_.direct_count_max) {
-    return make_error("overlay_full", "{} has no spare connection: {} are in use", format_node_id(self_),
-                      direct_subscribers_.size());
-  }
-  direct_subscribers_.insert(peer);
   return {};
 }
 
@@ -79,13 +61,17 @@ Status Links::admit_fallback_subscriber(NodeId peer) {
   const TimePoint now = runtime_.scheduler.get_time();
   const auto oldest =
       std::ranges::min_element(fallback_subscribers_, {}, [](const auto& entry) { return entry.second; });
-  const bool is_full = fallback_subscribers_.size() >= limits_.fallback_count_max;
+  const bool is_full = fallback_subscribers_.size() >= fallback_count_max_;
   if ((is_full && (fallback_subscribers_.empty() || now < oldest->second + fallback_eviction_age)) ||
       !fallback_limiter_.try_admit(now)) {
     return make_error("overlay_full", "{} has {} fallback subscribers and admits no more now", format_node_id(self_),
                       fallback_subscribers_.size());
   }
-  if (is_full) evict_subscriber(oldest->first);
+  if (is_full) {
+    const NodeId evicted = oldest->first;
+    remove_peer(evicted);
+    runtime_.transport.disconnect(evicted);
+  }
   fallback_subscribers_[peer] = now;
   return {};
 }
@@ -110,10 +96,13 @@ void Links::send_down(const SharedBytes& message, NodeId source) const {
 
 void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) const {
   if (leader_ == self_) send_to_upstreams(proposal);
-  // Relays are first, because their copies have another hop to go.
-  for (const bool is_relay : {true, false}) {
+  // Forwarders are first, because their copies have another hop to go.
+  const auto is_forwarder = [this](NodeId peer) {
+    return peer.role == NodeRole::aggregator || topology_.is_relay(peer);
+  };
+  for (const bool forwards : {true, false}) {
     for (const auto& [peer, mode] : subscribers_) {
-      if (peer != source && mode != SubscriptionMode::standby && topology_.is_relay(peer) == is_relay)
+      if (peer != source && mode == SubscriptionMode::push && is_forwarder(peer) == forwards && is_served(peer))
         send(peer, proposal);
     }
   }
@@ -128,21 +117,14 @@ void Links::send_heartbeat_down(const SharedBytes& heartbeat, NodeId source) con
 
 void Links::send_to_subscribers(const SharedBytes& message, NodeId source) const {
   for (const auto& [peer, mode] : subscribers_) {
-    if (peer != source) send(peer, message);
+    if (peer != source && is_served(peer)) send(peer, message);
   }
 }
 
 void Links::send_to_parents(const SharedBytes& message) const {
   for (const NodeId peer : upstreams_) {
-    if (self_.role == NodeRole::producer ? peer == leader_ : peer.role == NodeRole::producer) send(peer, message);
+    if (self_.role == NodeRole::validator ? peer.role == NodeRole::producer : peer == leader_) send(peer, message);
   }
-}
-
-void Links::send_to_nearest_parent(const SharedBytes& message) const {
-  for (const NodeId peer : upstreams_) {
-    if (get_upstream_mode(peer) == SubscriptionMode::direct) return send(peer, message);
-  }
-  send_to_parents(message);
 }
 
 void Links::send_to_upstreams(const SharedBytes& message) const {

@@ -14,27 +14,23 @@ namespace proofledger {
 ///
 ///   upstreams    deliver ballots and certificates, and answer requests: the nodes that a validator dialled, or all
 ///                other producers
-///   parents      receive what this node forwards for others: a relay's producers, or a producer's leader
-///   subscribers  the validators that this node pushes to
+///   parents      receive what this node forwards for others: a relay's producers, or else the leader
+///   subscribers  the validators and aggregators that this node pushes to
 class Links {
  public:
-  /// Subscribers besides those that the topology assigns to this node.
-  struct Limits {
-    size_t fallback_count_max = 0;
-    size_t direct_count_max = 0;
-  };
   /// An upstream without an entry pushes.
   using UpstreamModes = std::map<NodeId, SubscriptionMode>;
 
-  Links(const Runtime& runtime, const Topology& topology, NodeId self, Limits limits);
+  /// `fallback_count_max` bounds the subscribers that the topology assigns elsewhere.
+  Links(const Runtime& runtime, const Topology& topology, NodeId self, size_t fallback_count_max);
 
   void add_upstream(NodeId peer) { upstreams_.insert(peer); }
   void remove_peer(NodeId peer);
-  /// For a producer. While `leader` is this node, send_down() also reaches the other producers.
+  /// For a producer or aggregator. Only the leader's send_down() reaches producers and aggregators.
   void set_leader(NodeId leader) { leader_ = leader; }
   /// A slow producer forwards no heartbeats, so that its subscribers dial a fallback.
   void set_slow(bool is_slow) { is_slow_ = is_slow; }
-  /// If the validator `peer` is already a subscriber, only updates its mode.
+  /// If `peer` is already a subscriber, only updates its mode.
   Status add_subscriber(NodeId peer, SubscriptionMode mode);
   /// Returns the connected upstreams whose mode has changed.
   std::vector<NodeId> set_upstream_modes(UpstreamModes modes);
@@ -47,7 +43,6 @@ class Links {
   /// Ascending.
   std::vector<NodeId> list_subscribers() const;
   size_t get_subscriber_count() const { return subscribers_.size(); }
-  size_t get_direct_subscriber_count() const { return direct_subscribers_.size(); }
 
   void send(NodeId peer, const SharedBytes& message) const;
   void send_down(const SharedBytes& message, NodeId source) const;
@@ -56,19 +51,16 @@ class Links {
   void send_heartbeat_down(const SharedBytes& heartbeat, NodeId source) const;
   void send_to_subscribers(const SharedBytes& message, NodeId source) const;
   void send_to_parents(const SharedBytes& message) const;
-  /// As send_to_parents(), but a hub uses only its link to the leader's failure domain.
-  void send_to_nearest_parent(const SharedBytes& message) const;
   void send_to_upstreams(const SharedBytes& message) const;
 
  private:
+  bool is_served(NodeId subscriber) const { return subscriber.role != NodeRole::aggregator || leader_ == self_; }
   Status admit_fallback_subscriber(NodeId peer);
-  Status admit_direct_subscriber(NodeId peer);
-  void evict_subscriber(NodeId peer);
 
   Runtime runtime_;
   const Topology& topology_;
   NodeId self_;
-  Limits limits_;
+  size_t fallback_count_max_;
   std::optional<NodeId> leader_;
   bool is_slow_ = false;
   std::set<NodeId> upstreams_;
@@ -76,7 +68,6 @@ class Links {
   std::map<NodeId, SubscriptionMode> subscribers_;
   /// Admission times of the subscribers that the topology assigns elsewhere.
   std::map<NodeId, TimePoint> fallback_subscribers_;
-  std::set<NodeId> direct_subscribers_;
   RateLimiter fallback_limiter_;
 };
 

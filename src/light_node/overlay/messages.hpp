@@ -4,22 +4,21 @@
 
 #include <vector>
 
-#include "crypto/bls.hpp"
-#include "crypto/hash.hpp"
+#include "chain/certificate.hpp"
 
 namespace proofledger {
 
-/// How an upstream delivers proposals to a subscriber. It pushes all other messages in every mode.
+/// How an upstream delivers proposals to a subscriber. It pushes all other messages.
 enum class SubscriptionMode : uint8_t {
   push,
   /// Announces them only.
   standby,
-  /// Pushes them over one of a producer's spare connections; see DirectLink and HubLink.
-  direct,
+  /// Ends the subscription, and keeps the link.
+  none,
 };
 
 constexpr SubscriptionMode get_last_enumerator(SubscriptionMode) {
-  return SubscriptionMode::direct;
+  return SubscriptionMode::none;
 }
 
 /// Bit i stands for the i-th member of a group; see Topology.
@@ -42,7 +41,26 @@ struct VoteBatch {
   bool is_provisional = false;
 };
 
-/// From a producer to a relay, which returns the random nonce in a Pong.
+/// From an aggregator to the leader: verified signatures of validators that are in none of its earlier sums.
+struct VoteSum {
+  Hash digest;
+  /// Validator indexes.
+  std::vector<uint16_t> signers;
+  BlsUncompressedSignature signature;
+};
+static_assert(member_count_max <= UINT16_MAX);
+
+/// What the leader has found in the sums; see SumCollector.
+struct AggregationFaults {
+  /// The validators whose votes the aggregators must omit. It has no bytes if there are none.
+  SignerSet excluded_voters;
+  /// Indexes of the aggregators that validators should leave.
+  std::vector<uint32_t> faulty_aggregators;
+
+  bool operator==(const AggregationFaults&) const = default;
+};
+
+/// From a validator to an aggregator, which returns the random nonce in a Pong.
 struct Ping {
   uint64_t nonce = 0;
 };
@@ -50,21 +68,6 @@ struct Ping {
 struct Pong {
   uint64_t nonce = 0;
 };
-
-struct RelayRoundTrip {
-  uint32_t validator_index = 0;
-  /// UINT16_MAX if the relay does not answer.
-  uint16_t milliseconds = 0;
-};
-
-/// From a producer to the others, about its own relays.
-struct RoundTripReport {
-  std::vector<RelayRoundTrip> relays;
-};
-
-/// For each supergroup, an index into Topology::list_hub_candidates(). See HubSelector.
-using HubList = std::vector<uint8_t>;
-inline constexpr uint8_t no_hub = UINT8_MAX;
 
 /// Restart challenges that wait for a certificate. A node repeats its challenge until it is covered, and
 /// during a view change until it has recovered.

@@ -13,13 +13,11 @@ class Topology {
  public:
   static constexpr size_t group_size_max = GroupLayout::group_size_max;
   static constexpr size_t relays_per_group = GroupLayout::relays_per_group;
-  /// Consecutive groups that share a hub; see HubSelector.
-  static constexpr uint32_t groups_per_supergroup = 4;
 
-  /// Uses no relays if `is_direct` is set or too few validators have an address. `chain` must outlive the topology.
-  Topology(const ChainContext& chain, const GroupLayout& layout, bool is_direct);
+  /// Uses no relays if too few validators have an address. `chain` must outlive the topology.
+  Topology(const ChainContext& chain, const GroupLayout& layout);
   /// For epoch 0.
-  Topology(const ChainContext& chain, bool is_direct) : Topology(chain, GroupLayout(chain.membership), is_direct) {}
+  explicit Topology(const ChainContext& chain) : Topology(chain, GroupLayout(chain.membership)) {}
 
   uint32_t get_group_count() const { return static_cast<uint32_t>(groups_.size()); }
   /// Returns the validator indexes of `group`, in the order of the bits of a MemberMask.
@@ -45,16 +43,6 @@ class Topology {
     return positions_[validator_index].offset % relays_per_group;
   }
   NodeId get_relay_producer(uint32_t relay_index) const;
-
-  /// Returns 0 without relays, and with fewer than groups_per_supergroup groups.
-  uint32_t get_supergroup_count() const;
-  uint32_t get_supergroup(uint32_t validator_index) const { return get_group(validator_index) / groups_per_supergroup; }
-  /// Returns the relays of `supergroup`.
-  std::vector<NodeId> list_hub_candidates(uint32_t supergroup) const;
-  /// Returns true if `relay` is a relay of the supergroup of `voter`.
-  bool is_hub_candidate(NodeId relay, NodeId voter) const;
-  /// Returns the hub that the untrusted `hubs` names for a validator.
-  std::optional<NodeId> find_hub(const HubList& hubs, uint32_t validator_index) const;
 
  private:
   struct Position {

@@ -62,8 +62,10 @@ bool UpstreamSelector::is_home(NodeId peer) const {
   return std::ranges::count(home_upstreams_, peer) != 0;
 }
 
-// A relay hears the leader through the group's other relay too, but only a producer takes its aggregates.
+// A relay hears the leader through the group's other relay too, but only a producer takes its aggregates. An
+// aggregator carries neither challenges nor surveys, which a view change may need.
 bool UpstreamSelector::can_carry_votes(NodeId peer) const {
+  if (peer.role == NodeRole::aggregator && is_view_changing_) return false;
   return peer.role == NodeRole::producer || !topology_.is_relay(self_);
 }
 
@@ -84,6 +86,7 @@ void UpstreamSelector::note_omission() {
 }
 
 void UpstreamSelector::update_fallback(bool is_view_changing) {
+  is_view_changing_ = is_view_changing;
   const TimePoint now = runtime_.scheduler.get_time();
   if (now >= std::max(hold_end_ + hold_duration_, failback_time_ + hold_duration_min)) held_fallback_.reset();
   update_attempt_deadline();

@@ -61,6 +61,7 @@ class UpstreamSelector {
   /// Fallbacks tried since the home upstreams last sufficed.
   uint32_t attempt_count_ = 0;
   uint64_t fallback_count_ = 0;
+  bool is_view_changing_ = false;
   TimePoint heartbeat_time_;
   TimePoint home_heartbeat_time_;
   TimePoint connected_time_;

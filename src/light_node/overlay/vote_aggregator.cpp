@@ -29,7 +29,10 @@ void VoteAggregator::open_ballot(const Hash& digest, bool is_collector) {
   const auto ballot = std::make_shared<Ballot>(
       Ballot{.digest = digest,
              .votes = std::make_shared<VoteSet>(dependencies_.chain, dependencies_.topology, digest, is_collector)});
-  if (is_collector) ballot->claims.emplace(dependencies_.topology);
+  if (is_collector) {
+    ballot->claims.emplace(dependencies_.topology);
+    sums_.open_ballot(digest);
+  }
   ballot->provisional_votes = create_provisional_votes(digest, is_collector);
   ballot->claim_deadline = dependencies_.runtime.scheduler.get_time() + claim_interval;
   ballots_.emplace(digest, ballot);
@@ -55,8 +58,8 @@ std::shared_ptr<ProvisionalVotes> VoteAggregator::create_provisional_votes(const
     if (!quorum) {
       ++invalid_sum_count_;
       invalid_sum_time_ = dependencies_.runtime.scheduler.get_time();
-    } else if (const auto ballot = ballots_.find(digest); ballot != ballots_.end()) {
-      complete_ballot(*std::shared_ptr(ballot->second), *quorum);
+    } else {
+      complete_open_ballot(digest, *quorum);
     }
   };
   return std::make_shared<ProvisionalVotes>(
@@ -87,6 +90,21 @@ void VoteAggregator::set_verification_deferred(bool is_deferred) {
 
 void VoteAggregator::complete_ballot(Ballot& ballot, const AggregateSignature& quorum) const {
   if (!std::exchange(ballot.has_quorum, true)) dependencies_.on_quorum(ballot.digest, quorum);
+}
+
+void VoteAggregator::complete_open_ballot(const Hash& digest, const AggregateSignature& quorum) const {
+  if (const auto ballot = ballots_.find(digest); ballot != ballots_.end())
+    complete_ballot(*std::shared_ptr(ballot->second), quorum);
+}
+
+Status VoteAggregator::add_sum(uint32_t aggregator_index, const VoteSum& sum) {
+  PROOFLEDGER_RETURN_IF_ERROR(sums_.add_sum(aggregator_index, sum));
+  const Topology& topology = dependencies_.topology;
+  for (const uint16_t signer : sum.signers) {
+    participation_.note_part(make_aggregator_id(aggregator_index),
+                             {.group = topology.get_group(signer), .members = topology.get_member_bit(signer)});
+  }
+  return {};
 }
 
 Status VoteAggregator::add_votes(NodeId sender, VoteBatch batch) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "overlay/provisional_votes.hpp"
+#include "overlay/sum_collector.hpp"
 #include "overlay/vote_participation.hpp"
 #include "runtime/runtime.hpp"
 
@@ -31,15 +32,20 @@ class VoteAggregator {
 
   /// The caller bounds the number of open ballots.
   void open_ballot(const Hash& digest, bool is_collector);
-  void close_ballot(const Hash& digest) { ballots_.erase(digest); }
+  void close_ballot(const Hash& digest) {
+    ballots_.erase(digest);
+    sums_.close_ballot(digest);
+  }
   /// For a producer whose leader has changed: passes the provisional votes of all open ballots to the new one, which
   /// is this producer if `is_collector`.
   void change_collector(bool is_collector);
   /// Fails if the batch is malformed, or holds votes that `sender` may not pass on.
   Status add_votes(NodeId sender, VoteBatch batch);
   void remove_peer(NodeId peer) { early_batches_.erase(peer); }
-  /// Applies to later ballots.
-  void set_provisional_interval(Duration interval) { dependencies_.provisional_interval = interval; }
+  /// Fails if `sum` is malformed.
+  Status add_sum(uint32_t aggregator_index, const VoteSum& sum);
+  SumCollector& get_sums() { return sums_; }
+  const SumCollector& get_sums() const { return sums_; }
 
   /// For a collector: returns true if provisional sums have sufficed lately, so that forwarders need not verify votes.
   bool may_defer_verification() const;
@@ -90,6 +96,7 @@ class VoteAggregator {
 
   std::shared_ptr<ProvisionalVotes> create_provisional_votes(const Hash& digest, bool is_collector);
   void complete_ballot(Ballot& ballot, const AggregateSignature& quorum) const;
+  void complete_open_ballot(const Hash& digest, const AggregateSignature& quorum) const;
   bool is_penalized(NodeId sender, Duration extension) const;
   size_t get_part_quota(NodeId sender) const;
   Status check_batch(NodeId sender, const VoteBatch& batch) const;
@@ -103,6 +110,8 @@ class VoteAggregator {
   Dependencies dependencies_;
   VoteParticipation participation_{dependencies_.topology, dependencies_.chain.membership.validators.size()};
   std::map<Hash, std::shared_ptr<Ballot>> ballots_;
+  SumCollector sums_{{dependencies_.runtime, dependencies_.chain, dependencies_.crypto_queue,
+                      std::bind_front(&VoteAggregator::complete_open_ballot, this)}};
   /// The latest batches of each sender for ballots that are not open: a vote can overtake its proposal.
   std::map<NodeId, std::deque<VoteBatch>> early_batches_;
   /// Until when the votes of a sender of an invalid signature are ignored. The entry stays afterwards, and keeps the

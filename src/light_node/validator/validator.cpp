@@ -1,7 +1,6 @@
 #include "validator/validator.hpp"
 
 #include "consensus/epoch_switch.hpp"
-#include "overlay/direct_link.hpp"
 #include "overlay/probe_scheduler.hpp"
 #include "overlay/standby_selector.hpp"
 #include "storage/stored_finality.hpp"
@@ -70,9 +69,9 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
                    context_.estimate_relay_delay()),
         probes_(runtime, context_.topology, context_.links, upstreams_, context_.self, context_.estimate_relay_delay()),
         standby_(runtime.scheduler, context_.topology, context_.links, options.validator_index),
-        direct_link_(runtime, context_.chain, upstreams_, context_.links),
-        hub_link_(runtime, context_.chain, context_.topology, upstreams_, context_.links, context_.self),
-        voter_({context_, follower_, upstreams_, hub_link_, [this](const Error& error) { count_rejection(error); }},
+        aggregators_(runtime, context_.chain, options.validator_index,
+                     [this](NodeId aggregator, Ping ping) { context_.send(aggregator, ping); }),
+        voter_({context_, follower_, upstreams_, aggregators_, [this](const Error& error) { count_rejection(error); }},
                options.key_seed, *stores.record_file),
         challenge_path_time_(context_.get_time()) {
     runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
@@ -82,10 +81,6 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   void inherit_state(const ValidatorEngine& previous) {
     follower_.inherit_state(previous.follower_);
     upstreams_.inherit_state(previous.upstreams_);
-    hub_link_.inherit_state(previous.hub_link_);
-    if (!context_.topology.get_relays().empty() && !context_.topology.is_relay(context_.self)) {
-      direct_link_.inherit_state(previous.direct_link_);
-    }
     voter_.advance();
   }
 
@@ -101,7 +96,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     voter_.add_status(status);
     status.numbers["upstream_count"] = context_.links.get_upstreams().size();
     status.numbers["fallbacks_total"] = upstreams_.get_fallback_count();
-    status.numbers["is_hub"] = hub_link_.is_hub() ? 1 : 0;
+    status.numbers["uses_aggregator"] = aggregators_.is_reliable() ? 1 : 0;
     status.numbers["fetches_total"] = fetch_count_;
     uint64_t& rejection_total = status.numbers["proposals_rejected_total"];
     for (const auto& [code, count] : rejection_counts_) {
@@ -119,15 +114,15 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   }
 
   void on_connected(NodeId peer) override {
-    if (upstreams_.is_selected(peer) || peer == direct_link_.get_producer() || peer == hub_link_.get_producer()) {
-      subscribe(peer);
-    }
+    if (upstreams_.is_selected(peer)) subscribe(peer);
+    aggregators_.set_connected(peer, true);
+    update_aggregator();
   }
 
   void on_disconnected(NodeId peer) override {
     follower_.remove_peer(peer);
-    if (peer == direct_link_.get_producer()) direct_link_.drop_link();
-    update_upstream_modes();
+    aggregators_.set_connected(peer, false);
+    update_aggregator();
   }
 
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
@@ -135,23 +130,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   }
 
  private:
-  void on_state_changed() override {
-    voter_.advance();
-    // With large proofs, the relays alone take most of a producer's budget.
-    if (context_.settings.direct_validator_count_max == 0 || context_.estimate_relay_delay() != 0s ||
-        context_.topology.get_relays().empty() || context_.topology.is_relay(context_.self))
-      return;
-    const QuorumCertificate& certificate = follower_.get_highest_certificate();
-    if (std::exchange(noted_rank_, certificate.vote.rank) == certificate.vote.rank) return;
-    // If rounds are shorter than a fetch, no fetched proposal is recent enough to show that the producer stopped
-    // pushing.
-    if (certificate.vote.rank.view == follower_.get_certified_view() &&
-        !follower_.get_proposals().contains(certificate.vote.rank.round)) {
-      direct_link_.drop_link();
-      update_upstream_modes();
-    }
-    direct_link_.note_certificate(!certificate.aggregate.signers.contains(context_.self.index));
-  }
+  void on_state_changed() override { voter_.advance(); }
 
   void on_finalized(const FinalityProof&) override { on_finalized_(); }
 
@@ -163,7 +142,8 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   void on_equivocation(const SignedProposal&, const SignedProposal&) override { ++rejection_counts_["equivocation"]; }
 
   void on_heartbeat(const Heartbeat& heartbeat) override {
-    update_hub_link(heartbeat);
+    aggregators_.set_faulty_aggregators(heartbeat.aggregation_faults.faulty_aggregators);
+    update_aggregator();
     const Height final_height = follower_.get_headers().get_final_header().height;
     if (confirmed_height_.get_height() < final_height) {
       confirmed_height_.raise_height(
@@ -178,21 +158,35 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     sync_if_still_behind(heartbeat.state, context_.links.get_upstreams());
   }
 
-  void update_hub_link(const Heartbeat& heartbeat) {
-    std::optional<uint32_t> leader_index;
-    if (context_.settings.direct_validator_count_max != 0) leader_index = context_.chain.get_leader(heartbeat.view);
-    hub_link_.update_link(heartbeat.hubs, leader_index);
+  void on_pong(NodeId peer, const Pong& pong) override {
+    aggregators_.handle_pong(peer, pong);
+    update_aggregator();
+  }
+
+  /// Moves the subscription to the selected aggregator, and updates the modes of the other upstreams.
+  void update_aggregator() {
+    const std::optional<NodeId> previous = aggregators_.get_aggregator();
+    aggregators_.update_selection();
+    const std::optional<NodeId> current = aggregators_.get_aggregator();
+    if (previous && previous != current) {
+      context_.links.remove_peer(*previous);
+      context_.send(*previous, SyncRequest{.mode = SubscriptionMode::none});
+    }
+    if (current && current != previous) subscribe(*current);
+    update_upstream_modes();
   }
 
   void on_proposal_announced(NodeId peer, const BallotId& ballot) override {
     sync_if_still_behind({.certified_view = ballot.rank.view, .ballots = {ballot}}, {peer});
   }
 
-  void on_proposal_delivered(NodeId peer) override {
-    if (context_.links.get_upstream_mode(peer) != SubscriptionMode::standby) return;
-    direct_link_.drop_link();
-    standby_.note_first_delivery(peer);
-    update_upstream_modes();
+  void on_proposal_delivered(NodeId peer, bool is_first_copy) override {
+    if (!is_first_copy) return aggregators_.note_later_copy(peer);
+    const bool is_standby = context_.links.get_upstream_mode(peer) == SubscriptionMode::standby;
+    if (is_standby && !aggregators_.is_reliable()) standby_.note_first_delivery(peer);
+    // Without a request, the copy was pushed before the upstream learned of its mode.
+    aggregators_.note_delivery(peer, std::exchange(has_requested_sync_, false) && is_standby);
+    update_aggregator();
   }
 
   /// Gives the primary upstream time to deliver what `state` names, and then asks `peers` for it.
@@ -204,6 +198,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     context_.runtime.scheduler.schedule(delay, [this, state, peers] {
       if (!follower_.is_behind(state)) return;
       ++fetch_count_;
+      has_requested_sync_ = true;
       for (const NodeId peer : peers) {
         if (context_.links.is_upstream(peer)) follower_.request_sync(peer);
       }
@@ -212,12 +207,8 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   Links::UpstreamModes select_upstream_modes() const {
     Links::UpstreamModes modes;
-    const std::optional<NodeId> producer = direct_link_.get_producer();
-    for (const std::optional<NodeId>& peer : {producer, hub_link_.get_producer()}) {
-      if (peer && !upstreams_.is_selected(*peer)) modes[*peer] = SubscriptionMode::direct;
-    }
     if (context_.settings.redundant_push != 0) return modes;
-    if (producer && context_.links.is_upstream(*producer)) {
+    if (aggregators_.is_reliable()) {
       for (const NodeId peer : context_.topology.get_home_upstreams(context_.self.index))
         modes[peer] = SubscriptionMode::standby;
     } else if (const std::optional<NodeId> standby = standby_.select_standby()) {
@@ -232,7 +223,6 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   void on_heartbeat_delivered(NodeId peer, TimePoint time) override {
     upstreams_.note_heartbeat(peer, time);
-    hub_link_.note_heartbeat(peer, time);
     heard_upstreams_.insert(peer);
   }
 
@@ -279,7 +269,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
                           .pending_view = pending_join ? pending_join->request.join.view : 0,
                           .is_repair_stalled = repairer.is_stalled(),
                           .repaired_count = repairer.get_repaired_count()});
-    update_upstream_modes();
+    update_aggregator();
     follower_.run_maintenance();
   }
 
@@ -293,12 +283,11 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   UpstreamSelector upstreams_;
   ProbeScheduler probes_;
   StandbySelector standby_;
-  DirectLink direct_link_;
-  HubLink hub_link_;
+  AggregatorSelector aggregators_;
   Voter voter_;
-  /// Of the latest certificate that direct_link_ was told of.
-  Rank noted_rank_;
   uint64_t fetch_count_ = 0;
+  /// Since the last new proposal.
+  bool has_requested_sync_ = false;
   std::map<std::string, uint64_t> rejection_counts_;
   TimePoint challenge_path_time_;
   /// Upstreams that delivered a heartbeat in the current resubscription interval.

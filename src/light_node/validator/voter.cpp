@@ -173,9 +173,15 @@ void Voter::write_and_sign(std::optional<Hash> digest) {
       [this, digest](const BlsUncompressedSignature& signature) {
         --running_job_count_;
         if (digest) {
-          std::erase_if(sent_signatures_, [&](const SentSignature& sent) { return sent.digest == *digest; });
+          SentSignature sent{*digest, signature, dependencies_.context.get_time()};
+          if (const auto earlier = std::ranges::find(sent_signatures_, *digest, &SentSignature::digest);
+              earlier != sent_signatures_.end()) {
+            sent.aggregator = earlier->aggregator;
+            sent_signatures_.erase(earlier);
+          }
           if (sent_signatures_.size() == sent_signature_count_max) sent_signatures_.pop_front();
-          sent_signatures_.push_back({*digest, signature, dependencies_.context.get_time()});
+          // The aggregator is first because its path is the shortest.
+          send_to_aggregator(sent_signatures_.emplace_back(sent));
           send_signature(sent_signatures_.back(), false);
         }
         advance();
@@ -191,12 +197,16 @@ VoteBatch Voter::make_batch(const SentSignature& sent, bool is_individual) const
             .is_individual = is_individual}}};
 }
 
+void Voter::send_to_aggregator(SentSignature& sent) const {
+  const std::optional<NodeId> aggregator = dependencies_.aggregators.get_aggregator();
+  if (!aggregator || sent.aggregator.value_or(*aggregator) != aggregator) return;
+  sent.aggregator = aggregator;
+  dependencies_.context.send(*aggregator, make_batch(sent, false));
+}
+
 void Voter::send_signature(const SentSignature& sent, bool is_individual) {
   ConsensusContext& context = dependencies_.context;
   const bool is_relay = context.topology.is_relay(context.self);
-  // The hub is first because its path is the shortest. Repairs do not rely on it.
-  const std::optional<NodeId> hub = is_individual ? std::nullopt : dependencies_.hub_link.get_hub();
-  if (hub) context.send(*hub, make_batch(sent, false));
   if (is_relay) {
     const Status status =
         dependencies_.follower.get_aggregator().add_votes(context.self, make_batch(sent, is_individual));
@@ -204,15 +214,20 @@ void Voter::send_signature(const SentSignature& sent, bool is_individual) {
   }
   for (const NodeId peer : context.links.get_upstreams()) {
     // A relay's producers get its vote within its aggregate.
-    if (peer == hub || (is_relay && peer.role == NodeRole::producer)) continue;
+    if (peer.role == NodeRole::aggregator || (is_relay && peer.role == NodeRole::producer)) continue;
     context.send(peer, make_batch(sent, is_individual || !dependencies_.upstreams.is_home(peer)));
   }
 }
 
-void Voter::resend_signatures(NodeId peer) const {
+void Voter::resend_signatures(NodeId peer) {
   for (const BallotId& ballot : dependencies_.follower.get_sync_state().ballots) {
     const auto sent = std::ranges::find(sent_signatures_, ballot.digest, &SentSignature::digest);
-    if (sent != sent_signatures_.end()) dependencies_.context.send(peer, make_batch(*sent, true));
+    if (sent == sent_signatures_.end()) continue;
+    if (peer.role == NodeRole::aggregator) {
+      send_to_aggregator(*sent);
+    } else {
+      dependencies_.context.send(peer, make_batch(*sent, true));
+    }
   }
 }
 

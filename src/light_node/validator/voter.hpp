@@ -2,7 +2,8 @@
 
 #include "chain/halt_recovery.hpp"
 #include "consensus/follower.hpp"
-#include "overlay/hub_link.hpp"
+#include "overlay/aggregator_selector.hpp"
+#include "overlay/upstream_selector.hpp"
 
 namespace proofledger {
 
@@ -14,7 +15,7 @@ class Voter {
     ConsensusContext& context;
     Follower& follower;
     UpstreamSelector& upstreams;
-    const HubLink& hub_link;
+    const AggregatorSelector& aggregators;
     std::function<void(const Error&)> on_refused;
   };
 
@@ -24,7 +25,7 @@ class Voter {
   void advance();
   /// Sends again each signature that the leader has not counted.
   void handle_tallies(const std::vector<Tally>& tallies);
-  void resend_signatures(NodeId peer) const;
+  void resend_signatures(NodeId peer);
 
   /// `recovery` names this process, and the follower has adopted its lock.
   void apply_recovery(const HaltRecovery& recovery);
@@ -37,6 +38,8 @@ class Voter {
     Hash digest;
     BlsUncompressedSignature signature;
     TimePoint time;
+    /// The only aggregator that may get it: the leader cannot add two sums with a common signer.
+    std::optional<NodeId> aggregator;
   };
 
   void apply_restart_rules();
@@ -51,6 +54,7 @@ class Voter {
   void report_joined_view();
   void write_and_sign(std::optional<Hash> digest);
   void send_signature(const SentSignature& sent, bool is_individual);
+  void send_to_aggregator(SentSignature& sent) const;
   VoteBatch make_batch(const SentSignature& sent, bool is_individual) const;
 
   Dependencies dependencies_;

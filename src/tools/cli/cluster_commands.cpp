@@ -160,6 +160,8 @@ void add_creation_options(CLI::App& command, ClusterRequest& request) {
   add_count("--archives", request.archive_count, "Number of archives (default: 0)");
   add_count("--provers", request.prover_count, "Number of provers (default: 4)");
   add_count("--validators", request.validator_count, "Number of validators (default: 32)");
+  add_count("--aggregators", request.aggregator_count,
+            "Number of aggregators (default: 4 for every 2,000 validators; 0 for under 100 without --site-profile)");
   add_count("--replicas", request.replica_count, "Number of replicas (default: 0)");
   command.add_option("--wallets", request.wallet_count, "Number of development wallets (default: 10000)")
       ->transform(make_decimal_range(1, UINT32_MAX))

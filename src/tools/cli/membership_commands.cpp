@@ -74,6 +74,7 @@ CommandOutput describe_epoch(const ChainContext& chain) {
   for (const PublicKey& key : membership.governance_keys) output.text += fmt::format("  {}\n", format_public_key(key));
   output.text += format_member_list(NodeRole::producer, membership.producers) +
                  format_member_list(NodeRole::prover, membership.provers) +
+                 format_member_list(NodeRole::aggregator, membership.aggregators) +
                  format_member_list(NodeRole::validator, membership.validators);
   output.json["membership"] = write_json(membership);
   return output;

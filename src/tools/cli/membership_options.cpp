@@ -39,7 +39,7 @@ void add_accept_option(CLI::App& command, std::vector<std::string>& accepted_war
 void add_role_argument(CLI::App& command, std::string& role) {
   command.add_option("ROLE", role, "The node's role")
       ->required()
-      ->check(CLI::IsMember({"validator", "producer", "archive", "prover"}));
+      ->check(CLI::IsMember({"validator", "producer", "archive", "prover", "aggregator"}));
 }
 
 void add_failure_domain_option(CLI::App& command, std::optional<uint32_t>& failure_domain) {

@@ -68,7 +68,7 @@ Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options,
   PROOFLEDGER_RETURN_IF_ERROR(urls);
   if (const fs::path& directory = options.connection.cluster_directory; urls->empty() && !directory.empty()) {
     const Cluster cluster = load_cluster(directory).value_or(Cluster());
-    for (const NodeRole role : {NodeRole::producer, NodeRole::prover, NodeRole::validator}) {
+    for (const NodeRole role : member_roles) {
       std::ranges::move(cluster.list_reachable_urls(role), std::back_inserter(*urls));
     }
   }
@@ -84,7 +84,8 @@ Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options,
     const std::string name = get_node_name(report);
     const auto has_name = [&](uint32_t index) { return format_node_id(make_validator_id(index)) == name; };
     if (std::ranges::any_of(options.excluded_validator_indexes, has_name)) continue;
-    const bool stores_headers = get_string_member(report.status, "role") != "prover";
+    const std::string role_name(get_string_member(report.status, "role"));
+    const bool stores_headers = role_name != "prover" && role_name != "aggregator";
     if (!report.status.contains(stores_headers ? "stored_final_height" : "epoch")) {
       return make_error("not_ready",
                         "{} at {} does not report the final height and epoch on its disk, which the lock must cover. "

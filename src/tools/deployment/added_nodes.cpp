@@ -34,8 +34,10 @@ Status register_node(Cluster& cluster, NodePlan node, const KeySeed& seed) {
   PROOFLEDGER_RETURN_IF_ERROR(reload_cluster(cluster));
   const std::vector<NodePlan> planned_nodes = plan_nodes(cluster.hosts, cluster.base_port);
   const auto model = std::ranges::find(planned_nodes, node.id.role, [](const NodePlan& plan) { return plan.id.role; });
-  node.network_thread_count = model->network_thread_count;
-  node.worker_thread_count = model->worker_thread_count;
+  // Every other role has a planned node.
+  const bool is_aggregator = node.id.role == NodeRole::aggregator;
+  node.network_thread_count = is_aggregator ? aggregator_network_thread_count : model->network_thread_count;
+  node.worker_thread_count = is_aggregator ? 0 : model->worker_thread_count;
   node.is_added = true;
   PROOFLEDGER_RETURN_IF_ERROR(write_key_file(cluster.layout.get_key_file(node.id), seed));
   PROOFLEDGER_RETURN_IF_ERROR(write_missing_node_files(cluster, {&node, 1}));

@@ -54,7 +54,7 @@ Status read_node_changes(const json::object& document, Cluster& cluster) {
   if (!document.contains("retired_nodes")) return {};
   const auto retired_names = json::value_to<std::set<std::string>>(document.at("retired_nodes"));
   std::erase_if(cluster.nodes, [&](const NodePlan& node) { return retired_names.contains(format_node_id(node.id)); });
-  for (const NodeRole role : {NodeRole::producer, NodeRole::prover, NodeRole::validator}) {
+  for (const NodeRole role : member_roles) {
     const json::value* entries = document.at("added_nodes").as_object().if_contains(get_role_name(role));
     if (entries == nullptr) continue;
     for (const json::value& entry : entries->as_array()) {
@@ -97,8 +97,8 @@ Result<Cluster> parse_description(const ClusterLayout& layout, const json::value
   visit_parameters(cluster, make_member_reader(document));
   for (const json::value& host : document.at("hosts").as_array()) {
     json::value complete_host = host;
-    // Versions before 0.3.0 had no replicas.
-    complete_host.as_object().emplace("replica_count", 0);
+    // Versions before 0.3.0 had neither replicas nor aggregators.
+    for (const char* key : {"replica_count", "aggregator_count"}) complete_host.as_object().emplace(key, 0);
     cluster.hosts.emplace_back().visit_settings(make_member_reader(complete_host));
   }
   cluster.has_topology = document.as_object().contains("has_topology");

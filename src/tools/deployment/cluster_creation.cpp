@@ -35,11 +35,15 @@ KeySeed create_key_file(const fs::path& path) {
 
 Result<std::vector<HostPlan>> plan_hosts(const ClusterRequest& request) {
   if (!request.topology_file.empty()) return read_topology_file(request.topology_file);
+  const uint32_t validator_count = request.validator_count.value_or(32);
+  const bool has_distance = request.site_profile.value_or(SiteProfile::none) != SiteProfile::none;
   return std::vector<HostPlan>{{.producer_count = request.producer_count.value_or(5),
                                 .archive_count = request.archive_count.value_or(0),
                                 .prover_count = request.prover_count.value_or(4),
-                                .validator_count = request.validator_count.value_or(32),
-                                .replica_count = request.replica_count.value_or(0)}};
+                                .validator_count = validator_count,
+                                .replica_count = request.replica_count.value_or(0),
+                                .aggregator_count = request.aggregator_count.value_or(
+                                    count_default_aggregators(validator_count, has_distance))}};
 }
 
 Result<OpeningBalances> plan_balances(const ClusterRequest& request, const CurrencyCode& currency) {
@@ -87,6 +91,8 @@ void set_member(const NodePlan& node, const KeySeed& seed, Membership& membershi
     membership.producers[node.id.index] = {public_key, node.is_archive, node.failure_domain, address};
   } else if (node.id.role == NodeRole::prover) {
     membership.provers[node.id.index] = {public_key, node.home_producer, address};
+  } else if (node.id.role == NodeRole::aggregator) {
+    membership.aggregators[node.id.index] = {public_key, node.failure_domain, address};
   } else if (node.id.role == NodeRole::validator) {
     const BlsSigningKey voting_key(seed);
     membership.validators[node.id.index] = {public_key, voting_key.get_public_key(), voting_key.prove_possession(),
@@ -101,6 +107,7 @@ Membership create_membership(const Cluster& cluster) {
   Membership membership;
   membership.producers.resize(count_members(NodeRole::producer));
   membership.provers.resize(count_members(NodeRole::prover));
+  membership.aggregators.resize(count_members(NodeRole::aggregator));
   membership.validators.resize(count_members(NodeRole::validator));
   get_native_file_system().create_directories(cluster.layout.get_host_key_file({}).parent_path());
   std::map<std::string, KeySeed> host_seeds;
@@ -183,6 +190,7 @@ Status check_request_matches(const Cluster& cluster, const ClusterRequest& reque
   compare("--provers", request.prover_count, count_nodes(cluster.hosts, &HostPlan::prover_count));
   compare("--validators", request.validator_count, count_nodes(cluster.hosts, &HostPlan::validator_count));
   compare("--replicas", request.replica_count, count_nodes(cluster.hosts, &HostPlan::replica_count));
+  compare("--aggregators", request.aggregator_count, count_nodes(cluster.hosts, &HostPlan::aggregator_count));
   compare("--wallets", request.wallet_count, cluster.wallet_count);
   compare("--proof-profile", request.proof_profile, cluster.proof_profile);
   compare("--link-profile", request.link_profile, cluster.link_profile);

@@ -7,13 +7,14 @@ namespace proofledger {
 
 /// What a user asked for. An absent value takes the default in a new cluster, and matches any existing one.
 struct ClusterRequest {
-  /// If it is empty, the cluster has one loopback host with the four counts below.
+  /// If it is empty, the cluster has one loopback host with the counts below.
   std::filesystem::path topology_file;
   std::optional<uint32_t> producer_count;
   std::optional<uint32_t> archive_count;
   std::optional<uint32_t> prover_count;
   std::optional<uint32_t> validator_count;
   std::optional<uint32_t> replica_count;
+  std::optional<uint32_t> aggregator_count;
 
   std::optional<uint32_t> wallet_count;
   std::filesystem::path balances_file;

@@ -18,7 +18,7 @@ constexpr std::string_view profile_table_name = "proof_profile";
 bool has_table(NodeRole role, std::string_view table_name) {
   if (table_name == profile_table_name) return false;
   if (table_name == "prover") return role == NodeRole::prover;
-  if (table_name == "consensus") return role == NodeRole::producer || role == NodeRole::validator;
+  if (table_name == "consensus") return follows_consensus(role);
   if (table_name == "replica") return role == NodeRole::replica;
   if (table_name == "ingress") return serves_clients(role);
   return role == NodeRole::producer;

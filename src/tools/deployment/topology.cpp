@@ -82,16 +82,30 @@ void append_validators(const std::vector<HostPlan>& hosts, std::vector<NodePlan>
   }
 }
 
+uint32_t select_failure_domain(const HostPlan& host, uint32_t index) {
+  return host.failure_domain < 0 ? index % site_count : static_cast<uint32_t>(host.failure_domain);
+}
+
+void append_aggregators(const std::vector<HostPlan>& hosts, std::vector<NodePlan>& nodes) {
+  uint32_t index = 0;
+  for (const HostPlan* host : interleave_hosts(hosts, &HostPlan::aggregator_count)) {
+    nodes.push_back({.id = make_aggregator_id(index),
+                     .host = *host,
+                     .failure_domain = select_failure_domain(*host, index),
+                     .network_thread_count = aggregator_network_thread_count});
+    ++index;
+  }
+}
+
 void append_replicas(const std::vector<HostPlan>& hosts, std::vector<NodePlan>& nodes) {
   uint32_t index = 0;
   for (const HostPlan* host : interleave_hosts(hosts, &HostPlan::replica_count)) {
     const uint32_t core_share = get_host_core_count(*host) / host->count_ledger_nodes();
-    nodes.push_back(
-        {.id = {NodeRole::replica, index},
-         .host = *host,
-         .failure_domain = host->failure_domain < 0 ? index % site_count : static_cast<uint32_t>(host->failure_domain),
-         .network_thread_count = std::clamp(core_share / 4, 1U, 8U),
-         .worker_thread_count = std::max(1U, core_share / 2)});
+    nodes.push_back({.id = {NodeRole::replica, index},
+                     .host = *host,
+                     .failure_domain = select_failure_domain(*host, index),
+                     .network_thread_count = std::clamp(core_share / 4, 1U, 8U),
+                     .worker_thread_count = std::max(1U, core_share / 2)});
     ++index;
   }
 }
@@ -171,6 +185,9 @@ Status validate_topology(const std::vector<HostPlan>& hosts) {
   if (const uint32_t count = count_nodes(hosts, &HostPlan::replica_count); count > replica_count_max) {
     return make_error(error_code, "the cluster has {} replicas, expected at most {}", count, replica_count_max);
   }
+  if (const uint32_t count = count_nodes(hosts, &HostPlan::aggregator_count); count > aggregator_count_max) {
+    return make_error(error_code, "the cluster has {} aggregators, expected at most {}", count, aggregator_count_max);
+  }
   std::vector<NodePlan> holders;
   append_holders(hosts, false, holders);
   append_holders(hosts, true, holders);
@@ -195,11 +212,20 @@ uint32_t count_default_failure_domains(uint32_t holder_count) {
   return holder_count == 5 ? 5 : 4;
 }
 
+uint32_t count_default_aggregators(uint32_t validator_count, bool has_distance) {
+  constexpr uint32_t aggregated_count_min = 100;
+  constexpr uint32_t subscriber_count_max = 500;
+  if (validator_count == 0 || (validator_count < aggregated_count_min && !has_distance)) return 0;
+  return std::min<uint32_t>(site_count * ((validator_count - 1) / (site_count * subscriber_count_max) + 1),
+                            aggregator_count_max);
+}
+
 uint32_t count_ports(const std::vector<HostPlan>& hosts) {
   const uint32_t validator_count = count_nodes(hosts, &HostPlan::validator_count);
   const uint32_t server_count =
       count_nodes(hosts, &HostPlan::producer_count) + count_nodes(hosts, &HostPlan::archive_count) +
-      count_nodes(hosts, &HostPlan::prover_count) + count_nodes(hosts, &HostPlan::replica_count);
+      count_nodes(hosts, &HostPlan::prover_count) + count_nodes(hosts, &HostPlan::replica_count) +
+      count_nodes(hosts, &HostPlan::aggregator_count);
   return 2 * server_count + validator_count + count_relays(validator_count);
 }
 
@@ -210,6 +236,7 @@ std::vector<NodePlan> plan_nodes(const std::vector<HostPlan>& hosts, uint16_t ba
   append_provers(hosts, nodes);
   append_validators(hosts, nodes);
   append_replicas(hosts, nodes);
+  append_aggregators(hosts, nodes);
 
   const uint32_t validator_count = count_nodes(hosts, &HostPlan::validator_count);
   const uint64_t relay_count = count_relays(validator_count);

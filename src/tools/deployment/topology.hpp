@@ -23,6 +23,7 @@ struct HostPlan {
   uint32_t prover_count = 0;
   uint32_t validator_count = 0;
   uint32_t replica_count = 0;
+  uint32_t aggregator_count = 0;
   uint32_t validator_stake = 1;
   /// Serves HTTP to other hosts too, not only on loopback.
   bool has_public_http = false;
@@ -38,6 +39,7 @@ struct HostPlan {
     visit("prover_count", prover_count, 0, node_count_max);
     visit("validator_count", validator_count, 0, node_count_max);
     visit("replica_count", replica_count, 0, node_count_max);
+    visit("aggregator_count", aggregator_count, 0, node_count_max);
     visit("validator_stake", validator_stake, 1, UINT32_MAX);
     visit("public_http", has_public_http);
   }
@@ -48,6 +50,8 @@ struct HostPlan {
 
   static constexpr uint32_t node_count_max = 30000;
 };
+
+inline constexpr uint32_t aggregator_network_thread_count = 2;
 
 /// One process of a cluster. Ports are unique in the whole cluster, so hosts may share an address.
 struct NodePlan {
@@ -84,10 +88,13 @@ using NodeCount = uint32_t HostPlan::*;
 uint32_t count_nodes(const std::vector<HostPlan>& hosts, NodeCount count);
 /// Returns 4, but 5 for five holders: four of those must be up, so the loss of a domain with two would stop finality.
 uint32_t count_default_failure_domains(uint32_t holder_count);
+/// Returns 0 for under 100 validators without emulated distance, which gain too little. Otherwise returns the lowest
+/// equal number for each site that leaves an aggregator at most 500 validators.
+uint32_t count_default_aggregators(uint32_t validator_count, bool has_distance);
 uint32_t count_ports(const std::vector<HostPlan>& hosts);
 
-/// Returns the producers, archives, provers, validators and replicas of a valid topology, in this order, using the
-/// count_ports() ports from `base_port` on.
+/// Returns the producers, archives, provers, validators, replicas and aggregators of a valid topology, in this order,
+/// using the count_ports() ports from `base_port` on.
 std::vector<NodePlan> plan_nodes(const std::vector<HostPlan>& hosts, uint16_t base_port);
 
 }  // namespace proofledger

@@ -37,7 +37,9 @@ std::string describe_address(const std::string& address) {
 bool has_same_keys(const ValidatorMember& left, const ValidatorMember& right) {
   return left.identity_key == right.identity_key && left.voting_key == right.voting_key;
 }
-bool has_same_keys(const ProducerMember& left, const ProducerMember& right) {
+/// For producers and aggregators.
+template <typename Member>
+bool has_same_keys(const Member& left, const Member& right) {
   return left.identity_key == right.identity_key;
 }
 bool has_same_keys(const ProverMember& left, const ProverMember& right) {
@@ -224,6 +226,11 @@ std::string describe_member(const ProverMember& prover) {
                      format_node_id(make_producer_id(prover.home_producer)), describe_address(prover.address));
 }
 
+std::string describe_member(const AggregatorMember& aggregator) {
+  return fmt::format("key {}, failure domain {}, {}", format_hex(aggregator.identity_key), aggregator.failure_domain,
+                     describe_address(aggregator.address));
+}
+
 std::string describe_custody_policy(const CustodyPolicy& policy) {
   return fmt::format("{} holders in {} failure domains, with at least {} archives", policy.signer_count_min,
                      policy.failure_domain_count_min, policy.archive_count_min);
@@ -247,6 +254,7 @@ ChangeReview review_change(const ChangeDraft& draft) {
   describe_updates(NodeRole::validator, current.validators, delta.validators, review.effects, absent_members);
   describe_updates(NodeRole::producer, current.producers, delta.producers, review.effects, absent_members);
   describe_updates(NodeRole::prover, current.provers, delta.provers, review.effects, absent_members);
+  describe_updates(NodeRole::aggregator, current.aggregators, delta.aggregators, review.effects, absent_members);
   describe_stake(draft, review);
   if (delta.custody_policy) {
     review.effects.push_back(fmt::format("A block needs {}, instead of {}.",

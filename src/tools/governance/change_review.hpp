@@ -37,6 +37,7 @@ std::vector<ReviewWarning> list_membership_warnings(const Membership& membership
 std::string describe_member(const ValidatorMember& validator);
 std::string describe_member(const ProducerMember& producer);
 std::string describe_member(const ProverMember& prover);
+std::string describe_member(const AggregatorMember& aggregator);
 std::string describe_custody_policy(const CustodyPolicy& policy);
 
 }  // namespace proofledger

@@ -6,6 +6,7 @@
 #include "deployment/port_range.hpp"
 #include "governance/change_review.hpp"
 #include "net/host.hpp"
+#include "net/site_profile.hpp"
 
 namespace proofledger {
 namespace {
@@ -17,6 +18,11 @@ uint32_t choose_failure_domain(const Membership& membership, const HostPlan& hos
     if (!holder.is_vacant() && holder.failure_domain < holder_counts.size()) ++holder_counts.at(holder.failure_domain);
   }
   return static_cast<uint32_t>(std::ranges::min_element(holder_counts) - holder_counts.begin());
+}
+
+uint32_t choose_aggregator_domain(const Membership& membership, const HostPlan& host) {
+  if (host.failure_domain >= 0) return static_cast<uint32_t>(host.failure_domain);
+  return get_failure_domain_site(find_vacant_slot(membership, NodeRole::aggregator).index);
 }
 
 /// A review counts a new holder as offline, because its key or address may be wrong. add_node() generates both, and
@@ -88,6 +94,9 @@ Result<LocalChange> LocalGovernance::add_node(const NodeAddition& addition) cons
   MemberRequest request{addition.role, node.get_advertised_address(), addition.failure_domain};
   if (*role == NodeRole::producer && !request.failure_domain) {
     request.failure_domain = choose_failure_domain(wallet.get_client().get_epochs().get_chain()->membership, *host);
+  }
+  if (*role == NodeRole::aggregator && !request.failure_domain) {
+    request.failure_domain = choose_aggregator_domain(wallet.get_client().get_epochs().get_chain()->membership, *host);
   }
   KeySeed seed;
   get_native_random_source().fill_bytes(seed.bytes);

@@ -27,7 +27,7 @@ Hash hash_member_file(const MemberFile& file) {
 Result<NodeRole> validate_request(const MemberRequest& request) {
   auto role = parse_member_role(request.role);
   PROOFLEDGER_RETURN_IF_ERROR(role);
-  if (request.failure_domain.has_value() != (*role == NodeRole::producer)) {
+  if (request.failure_domain.has_value() != (*role == NodeRole::producer || *role == NodeRole::aggregator)) {
     return make_error(error_code, "role {} {} failure_domain", request.role,
                       request.failure_domain ? "has no" : "requires a");
   }
@@ -75,7 +75,9 @@ Result<NodeRole> parse_member_role(std::string_view role) {
   if (role == "validator") return NodeRole::validator;
   if (role == "producer" || role == "archive") return NodeRole::producer;
   if (role == "prover") return NodeRole::prover;
-  return make_error(error_code, "role is {}, expected validator, producer, archive or prover", quote_field(role));
+  if (role == "aggregator") return NodeRole::aggregator;
+  return make_error(error_code, "role is {}, expected validator, producer, archive, prover or aggregator",
+                    quote_field(role));
 }
 
 Status validate_address_syntax(std::string_view address) {

@@ -12,11 +12,11 @@ namespace proofledger {
 
 /// What an operator decides about a node. Governance decides its index, its stake and a prover's home producer.
 struct MemberRequest {
-  /// "validator", "producer", "archive" or "prover".
+  /// "validator", "producer", "archive", "prover" or "aggregator".
   std::string role;
   /// "host:port". Empty for a validator that only dials out.
   std::string address;
-  /// Required for producers and archives, and only for them.
+  /// Required for producers, archives and aggregators, and only for them.
   std::optional<uint32_t> failure_domain;
 };
 

@@ -16,6 +16,7 @@ constexpr uint32_t no_home_producer = UINT32_MAX;
 template <typename MembershipType, typename Visitor>
 auto visit_members(MembershipType& membership, NodeRole role, Visitor visit) {
   if (role == NodeRole::validator) return visit(membership.validators);
+  if (role == NodeRole::aggregator) return visit(membership.aggregators);
   return role == NodeRole::producer ? visit(membership.producers) : visit(membership.provers);
 }
 
@@ -32,7 +33,7 @@ const PublicKey& get_member_key(const Member& member) {
 class MemberIndex {
  public:
   explicit MemberIndex(const Membership& membership) : epoch_(membership.epoch) {
-    for (const NodeRole role : {NodeRole::validator, NodeRole::producer, NodeRole::prover}) {
+    for (const NodeRole role : member_roles) {
       visit_members(membership, role, [&](const auto& members) {
         for (uint32_t index = 0; index < members.size(); ++index) {
           if (members[index].is_vacant()) continue;
@@ -87,6 +88,8 @@ void add_member(Membership& membership, const MemberFile& file, uint64_t stake) 
   if (file.voting_key) {
     membership.validators[index] = {file.identity_key, file.voting_key->public_key,
                                     file.voting_key->proof_of_possession, stake, address};
+  } else if (role == NodeRole::aggregator) {
+    membership.aggregators[index] = {file.identity_key, failure_domain.value(), address};
   } else if (failure_domain) {
     membership.producers[index] = {file.identity_key, role_name == "archive", *failure_domain, address};
   } else {
@@ -127,6 +130,14 @@ Status assign_member_fields(Membership& membership, const MembershipEdit& edit) 
       visit_members(membership, id.role, [&](auto& members) { members[id.index].address = address; });
     });
   };
+  const auto assign_failure_domain = [&](const std::string& reference, const std::string& value) {
+    const Assigner assign = index.resolve_index(reference, NodeRole::aggregator)
+                                ? make_number_assigner(index, NodeRole::aggregator, membership.aggregators,
+                                                       &AggregatorMember::failure_domain, "failure_domain")
+                                : make_number_assigner(index, NodeRole::producer, membership.producers,
+                                                       &ProducerMember::failure_domain, "failure_domain");
+    return assign(reference, value);
+  };
   const auto assign_home = [&](const std::string& prover, const std::string& producer) {
     return index.resolve_index(prover, NodeRole::prover).and_then([&](uint32_t prover_index) {
       return index.resolve_index(producer, NodeRole::producer).map([&](uint32_t producer_index) {
@@ -138,9 +149,7 @@ Status assign_member_fields(Membership& membership, const MembershipEdit& edit) 
       edit.stake_assignments,
       make_number_assigner(index, NodeRole::validator, membership.validators, &ValidatorMember::stake, "stake")));
   PROOFLEDGER_RETURN_IF_ERROR(apply_assignments(edit.address_assignments, assign_address));
-  PROOFLEDGER_RETURN_IF_ERROR(apply_assignments(
-      edit.failure_domain_assignments, make_number_assigner(index, NodeRole::producer, membership.producers,
-                                                            &ProducerMember::failure_domain, "failure_domain")));
+  PROOFLEDGER_RETURN_IF_ERROR(apply_assignments(edit.failure_domain_assignments, assign_failure_domain));
   return apply_assignments(edit.home_producer_assignments, assign_home);
 }
 
@@ -221,6 +230,7 @@ MembershipDelta compute_membership_delta(const Membership& current, const Member
   list_updates(current.validators, next.validators, delta.validators);
   list_updates(current.producers, next.producers, delta.producers);
   list_updates(current.provers, next.provers, delta.provers);
+  list_updates(current.aggregators, next.aggregators, delta.aggregators);
   if (next.custody_policy != current.custody_policy) delta.custody_policy = next.custody_policy;
   if (next.governance_keys != current.governance_keys || next.governance_threshold != current.governance_threshold) {
     delta.governance = {next.governance_keys, next.governance_threshold};

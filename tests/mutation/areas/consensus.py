@@ -117,4 +117,7 @@ MUTATIONS = [
                [Test("governance_tests", "RecoveryDraftTest.ReportedHeightAboveTheLockOrLaterEpochIsAnError")])
       for name, condition in (("epoch", "tip.epoch <= chain->membership.epoch"),
                               ("height", "tip.final_height <= lock_height"))),
+    Mutation("aggregated-quorum-unverified", "src/light_node/overlay/sum_collector.cpp",
+             "verify_quorum_signature(chain, digest, aggregate) ?", "!chain.voting_keys.empty() ?",
+             [make_scenario("AggregatorTest.ValidatorsLeaveAnAggregatorThatSendsAnInvalidSum")]),
 ]

@@ -34,7 +34,7 @@ TEST(FollowerFailoverTest, ResumedProducerServesClientsWithinASecond) {
 TEST(FollowerFailoverTest, LastingDelayMovesClientsAndRelays) {
   ReferenceCluster cluster;
   const NodeId relay_id = make_validator_id(1);
-  ClusterMember& follower = cluster.get_member(Topology(cluster.get_chain(), false).get_relay_producer(relay_id.index));
+  ClusterMember& follower = cluster.get_member(Topology(cluster.get_chain()).get_relay_producer(relay_id.index));
   ASSERT_NE(&follower, &cluster.get_leader());
   const uint64_t fallback_count = cluster.get_member(relay_id).get_number("fallbacks_total");
   cluster.add_latency(follower.host, 80ms);

@@ -23,7 +23,6 @@ ClusterOptions make_options(const LoadScale& scale) {
   options.chain.proof_profile.transfer_cpu_us = scale.transfer_cpu_us;
   options.settings.prover.thread_count = scale.prover_thread_count;
   // Of thousands of validators, too few for a quorum have direct links.
-  options.settings.consensus.direct_validator_count_max = 0;
   if (scale.modify_options != nullptr) scale.modify_options(options);
   return options;
 }

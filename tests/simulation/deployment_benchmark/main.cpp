@@ -23,6 +23,9 @@ void inject_fault(const FaultOptions& fault, DeploymentBenchmark& benchmark) {
   const HostList servers = benchmark.list_site_servers(fault.site.value_or(leader.settings.site));
   if (fault.name == "kill-leader") leader.crash();
   if (fault.name == "isolate-site") benchmark.get_network().isolate(servers);
+  for (ClusterMember& member : benchmark.get_members()) {
+    if (fault.name == "kill-aggregators" && member.get_id().role == NodeRole::aggregator) member.host.lose_power();
+  }
   if (fault.name != "kill-site") return;
   for (SimulatedHost* host : servers) host->lose_power();
 }
@@ -72,6 +75,8 @@ void add_load_options(CLI::App& app, DeploymentBenchmarkOptions& options) {
   };
   app.add_option("--seed", options.seed, "Seed of the simulator, the home links and the traffic");
   app.add_option("--validators", options.validator_count, "Validators")->check(CLI::Range(4, 16384));
+  app.add_option("--aggregators", options.aggregator_count, "Aggregators")
+      ->check(CLI::Range(0UL, aggregator_count_max));
   app.add_option("--scale", options.scale, "Transfers that one transaction stands for")->check(CLI::Range(1, 1024));
   app.add_option("--rate", options.transfers_per_second, "Transfers per second")->check(CLI::Range(1024, 5'000'000));
   app.add_option("--offline-percent", options.offline_percent, "Validators that stop before the load")
@@ -112,7 +117,7 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--proof-profile", profile_name, "Proof profile");
   app.add_option("--set", assignments, "A setting of the nodes or of the proof profile")->type_name("TABLE.KEY=VALUE");
   app.add_option("--fault", fault.name, "Fault after a quarter of the measured interval")
-      ->check(CLI::IsMember({"none", "kill-leader", "kill-site", "isolate-site"}));
+      ->check(CLI::IsMember({"none", "kill-leader", "kill-site", "isolate-site", "kill-aggregators"}));
   app.add_option("--fault-site", fault.site, "Site whose producers and provers fail (default: the leader's)")
       ->check(CLI::Range(0U, site_count - 1));
   try {

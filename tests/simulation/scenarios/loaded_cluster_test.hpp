@@ -21,6 +21,25 @@ class LoadedClusterTest : public testing::Test {
     cluster.wait_until("a new transfer has a receipt", [&] { return submission.record.has_value(); }, timeout);
   }
 
+  /// Returns the highest latency of transfers that are submitted one after another for `duration`.
+  Duration measure_latency_max(Duration duration) {
+    Simulator& simulator = cluster.get_simulator();
+    Duration latency_max{};
+    for (const TimePoint end_time = simulator.get_time() + duration; simulator.get_time() < end_time;) {
+      const TimePoint start_time = simulator.get_time();
+      wait_for_progress(60s);
+      latency_max = std::max(latency_max, simulator.get_time() - start_time);
+    }
+    return latency_max;
+  }
+
+  /// `name` is "crash", "pause" or that of a fault.
+  static void apply_behavior(ClusterMember& member, const std::string& name) {
+    if (name == "crash") return member.host.crash();
+    if (name == "pause") return member.host.pause();
+    member.restart(name);
+  }
+
   /// Gives the fault to the leader of the next view, and restarts the current leader so that this view starts.
   ClusterMember& install_faulty_leader(std::string_view fault_name) {
     ClusterMember& successor = get_successor();

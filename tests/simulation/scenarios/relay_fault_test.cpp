@@ -35,42 +35,17 @@ class RelayFaultTest : public LoadedClusterTest, public testing::WithParamInterf
     }
     return members;
   }
-
-  static void inject_fault(ClusterMember& member) {
-    const std::string& fault_name = std::get<0>(GetParam());
-    if (fault_name == "crash") {
-      member.host.crash();
-    } else if (fault_name == "pause") {
-      member.host.pause();
-    } else {
-      member.restart(fault_name);
-    }
-  }
-
-  /// Returns the highest latency of transfers that are submitted one after another for `duration`.
-  Duration measure_latency_max(Duration duration) {
-    Simulator& simulator = cluster.get_simulator();
-    Duration latency_max{};
-    for (const TimePoint end_time = simulator.get_time() + duration; simulator.get_time() < end_time;) {
-      const TimePoint start_time = simulator.get_time();
-      wait_for_progress(60s);
-      latency_max = std::max(latency_max, simulator.get_time() - start_time);
-    }
-    return latency_max;
-  }
 };
 
 TEST_P(RelayFaultTest, FinalityContinues) {
   cluster.start_load({.transactions_per_second = 10});
   const std::vector<ClusterMember*> faulty_members = select_faulty_members();
-  for (ClusterMember* member : faulty_members) inject_fault(*member);
+  for (ClusterMember* member : faulty_members) apply_behavior(*member, std::get<0>(GetParam()));
   // The period includes the validators' first trial without their fallbacks.
   EXPECT_LE(measure_latency_max(28s) / 1ms, 5000);
   for (uint32_t index = 0; index < 4; ++index) {
     const ClusterMember& producer = cluster.get_member(make_producer_id(index));
-    const uint64_t direct_count = producer.get_number("direct_subscriber_count");
-    EXPECT_LE(direct_count, ConsensusSettings().direct_validator_count_max);
-    EXPECT_LE(producer.get_number("subscriber_count") - direct_count, relays_per_producer + fallback_count_max);
+    EXPECT_LE(producer.get_number("subscriber_count"), relays_per_producer + fallback_count_max);
   }
 
   for (ClusterMember* member : faulty_members) member->restart();

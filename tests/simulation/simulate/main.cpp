@@ -34,10 +34,10 @@ bool run_seed(uint64_t seed, const Options& options) {
     const ScenarioReport report = run_random_scenario(seed, options.parts);
     if (options.is_verbose) {
       fmt::print(
-          "seed {} passed: {} faults, {} outcomes, height {}, epoch {}, view {}, {} hubs, {} deletions, "
+          "seed {} passed: {} faults, {} outcomes, height {}, epoch {}, view {}, {} aggregators, {} deletions, "
           "{} events, trace hash {:016x}\n",
           seed, report.fault_count, report.outcome_count, report.finalized_height, report.epoch, report.view,
-          report.hub_count, report.deletion_count, report.event_count, report.trace_hash);
+          report.aggregator_count, report.deletion_count, report.event_count, report.trace_hash);
     }
     return true;
   } catch (const std::exception& error) {

@@ -1,0 +1,4 @@
+add_module(aggregator proofledger_consensus proofledger_node)
+
+add_executable(proofledger-aggregator main.cpp)
+target_link_libraries(proofledger-aggregator PRIVATE proofledger_aggregator)

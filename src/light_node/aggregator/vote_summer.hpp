@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "consensus/consensus_context.hpp"
+#include "runtime/node.hpp"
+
+namespace proofledger {
+
+/// Verifies the votes of an aggregator's subscribers in batches, and sends each batch to the ballot's leader as one
+/// VoteSum. No validator is in two sums of one ballot, and every sum is valid by itself.
+class VoteSummer {
+ public:
+  explicit VoteSummer(ConsensusContext& context);
+
+  /// Opens the ballots of `state`. Those that it lacks, or that have a certificate, are closed.
+  void update_ballots(const SyncState& state);
+  /// See AggregationFaults::excluded_voters.
+  void set_excluded_voters(SignerSet voters) { excluded_voters_ = std::move(voters); }
+  /// Fails unless `batch` has one part.
+  Status add_vote(uint32_t validator_index, const VoteBatch& batch);
+  void add_status(NodeStatus& status) const;
+
+ private:
+  struct Ballot {
+    Hash digest;
+    NodeId leader;
+    SignerSet received_voters;
+    /// Each has one signer.
+    std::vector<VoteSum> queued_votes;
+    bool is_open = true;
+    bool is_verifying = false;
+    bool is_timer_running = false;
+  };
+
+  void flush_when_due(const std::shared_ptr<Ballot>& ballot);
+
+  ConsensusContext& context_;
+  const Duration send_interval_;
+  /// The oldest is first.
+  std::deque<std::shared_ptr<Ballot>> ballots_;
+  SignerSet excluded_voters_;
+  /// Until when the votes of a validator that has sent an invalid signature are ignored.
+  std::map<uint32_t, TimePoint> penalty_ends_;
+  uint64_t vote_count_ = 0;
+  uint64_t penalty_count_ = 0;
+};
+
+}  // namespace proofledger

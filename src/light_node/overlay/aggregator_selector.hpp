@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "chain/chain_context.hpp"
+#include "overlay/messages.hpp"
+#include "runtime/runtime.hpp"
+
+namespace proofledger {
+
+/// Chooses a validator's aggregator: it keeps a link to a usable one in each failure domain, measures their round
+/// trips, and selects the nearest. Validators prefer different aggregators of a domain, by their index.
+class AggregatorSelector {
+ public:
+  /// Dials the preferred aggregators.
+  AggregatorSelector(const Runtime& runtime, const ChainContext& chain, uint32_t validator_index,
+                     std::function<void(NodeId, Ping)> send_ping);
+
+  void set_connected(NodeId aggregator, bool is_connected);
+  void handle_pong(NodeId aggregator, const Pong& pong);
+  /// `aggregator_indexes` are untrusted.
+  void set_faulty_aggregators(std::vector<uint32_t> aggregator_indexes);
+  /// Notes that `peer` delivered the first copy of a proposal, because it was requested if `is_fetched`.
+  void note_delivery(NodeId peer, bool is_fetched);
+  void note_later_copy(NodeId peer);
+  /// Dials, measures and selects. Call it periodically, and after each of the calls above.
+  void update_selection();
+
+  std::optional<NodeId> get_aggregator() const { return selected_; }
+  /// Returns true if the selected aggregator has delivered enough proposals that no other upstream need push them.
+  bool is_reliable() const { return selected_ && delivery_count_ >= required_delivery_count_; }
+
+ private:
+  struct Candidate {
+    /// When it was dialled; nothing while it is not.
+    std::optional<TimePoint> dial_time;
+    bool is_connected = false;
+    TimePoint ping_time = TimePoint::min();
+    /// Of the unanswered ping.
+    std::optional<uint64_t> nonce;
+    /// The latest samples; empty while it does not answer.
+    std::deque<Duration> round_trips;
+    TimePoint suspension_end = TimePoint::min();
+  };
+
+  bool is_usable(NodeId aggregator) const;
+  void update_link(NodeId aggregator, bool is_needed);
+  /// Returns the first usable one of `aggregators`, and keeps the links to those up to it.
+  std::optional<NodeId> update_domain(const std::vector<NodeId>& aggregators);
+
+  Runtime runtime_;
+  std::function<void(NodeId, Ping)> send_ping_;
+  /// By failure domain, in the order of preference.
+  std::map<uint32_t, std::vector<NodeId>> domains_;
+  std::map<NodeId, Candidate> candidates_;
+  std::vector<uint32_t> faulty_indexes_;
+  std::optional<NodeId> selected_;
+  /// Proposals from the selected aggregator since the last fetch, and first copies from others since its last one.
+  uint64_t delivery_count_ = 0;
+  uint32_t miss_count_ = 0;
+  uint64_t required_delivery_count_;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,165 @@
+#include "overlay/sum_collector.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "overlay/vote_sum.hpp"
+
+namespace proofledger {
+namespace {
+
+/// Each fault costs a few rounds on the relays' path when it is found.
+constexpr Duration fault_duration = 1h;
+
+bool contains_any(const SignerSet& set, const VoteSum& sum) {
+  return std::ranges::any_of(sum.signers, [&](uint16_t signer) { return set.contains(signer); });
+}
+
+}  // namespace
+
+void SumCollector::open_ballot(const Hash& digest) {
+  if (dependencies_.chain.membership.aggregators.empty()) return;
+  ballots_.emplace(digest, Ballot{.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size())});
+}
+
+Status SumCollector::add_sum(uint32_t aggregator_index, VoteSum sum) {
+  const ChainContext& chain = dependencies_.chain;
+  std::ranges::sort(sum.signers);
+  if (sum.signers.empty() || std::ranges::adjacent_find(sum.signers) != sum.signers.end() ||
+      !std::ranges::all_of(sum.signers, [&](uint16_t signer) { return chain.is_member(make_validator_id(signer)); })) {
+    return make_error("vote_sum_invalid", "sum has {} signers, expected one or more distinct validators",
+                      sum.signers.size());
+  }
+  const auto entry = ballots_.find(sum.digest);
+  if (entry == ballots_.end() || entry->second.has_quorum || is_faulty(aggregator_index) ||
+      contains_any(faults_.excluded_voters, sum)) {
+    return {};
+  }
+  Ballot& ballot = entry->second;
+  const auto received = std::make_shared<const ReceivedSum>(ReceivedSum{aggregator_index, std::move(sum)});
+  if (!contains_any(ballot.signers, received->sum)) {
+    accept_sum(ballot, received);
+    check_quorum(entry->first, ballot);
+  } else if (audit_count_ == 0) {
+    SignerSet signers = SignerSet::create_empty(chain.voting_keys.size());
+    for (const uint16_t signer : received->sum.signers) signers.insert(signer);
+    SumList overlapping{received};
+    // An aggregator that has restarted repeats the votes that validators send again.
+    std::ranges::copy_if(ballot.sums, std::back_inserter(overlapping), [&](const auto& other) {
+      return other->aggregator_index != aggregator_index && contains_any(signers, other->sum);
+    });
+    if (overlapping.size() > 1) audit_sums(std::move(overlapping));
+  }
+  return {};
+}
+
+bool SumCollector::is_faulty(uint32_t aggregator_index) const {
+  return std::ranges::count(faults_.faulty_aggregators, aggregator_index) != 0;
+}
+
+void SumCollector::accept_sum(Ballot& ballot, std::shared_ptr<const ReceivedSum> received) const {
+  for (const uint16_t signer : received->sum.signers) {
+    ballot.signers.insert(signer);
+    ballot.stake += dependencies_.chain.membership.validators[signer].stake;
+  }
+  ballot.sums.push_back(std::move(received));
+}
+
+void SumCollector::check_quorum(const Hash& digest, Ballot& ballot) {
+  if (!dependencies_.chain.is_quorum(ballot.stake) || std::exchange(ballot.is_checked, true)) return;
+  run_job(
+      dependencies_.crypto_queue,
+      [&chain = dependencies_.chain, digest, sums = ballot.sums,
+       signers = ballot.signers]() -> std::optional<AggregateSignature> {
+        BlsSignatureSum total;
+        for (const auto& received : sums) {
+          const auto signature = BlsSignatureSum::deserialize(received->sum.signature);
+          if (!signature) return std::nullopt;
+          total.add(*signature);
+        }
+        const AggregateSignature aggregate{signers, total.compress()};
+        return verify_quorum_signature(chain, digest, aggregate) ? std::optional(aggregate) : std::nullopt;
+      },
+      [this, digest, sums = ballot.sums](const std::optional<AggregateSignature>& quorum) {
+        if (!quorum) return audit_sums(sums);
+        const auto entry = ballots_.find(digest);
+        if (entry == ballots_.end() || std::exchange(entry->second.has_quorum, true)) return;
+        ++quorum_count_;
+        dependencies_.on_quorum(digest, *quorum);
+      });
+}
+
+// Sums are verified one by one, because that is how honest aggregators have verified them.
+void SumCollector::audit_sums(SumList sums) {
+  std::erase_if(sums, [this](const auto& received) { return is_faulty(received->aggregator_index); });
+  ++audit_count_;
+  run_job(
+      dependencies_.crypto_queue,
+      [&chain = dependencies_.chain, sums] {
+        std::set<uint32_t> indexes;
+        for (const auto& received : sums) {
+          if (!indexes.contains(received->aggregator_index) && !verify_vote_sum(chain, received->sum))
+            indexes.insert(received->aggregator_index);
+        }
+        return indexes;
+      },
+      [this, sums](const std::set<uint32_t>& invalid_indexes) {
+        --audit_count_;
+        if (invalid_indexes.empty()) exclude_common_signers(sums);
+        for (const uint32_t index : invalid_indexes) ignore_aggregator(index);
+      });
+}
+
+void SumCollector::exclude_common_signers(const SumList& sums) {
+  const size_t validator_count = dependencies_.chain.voting_keys.size();
+  SignerSet signers = SignerSet::create_empty(validator_count);
+  for (const auto& received : sums) {
+    for (const uint16_t signer : received->sum.signers) {
+      if (signers.contains(signer)) {
+        dependencies_.runtime.logger.warn("the vote of {} came through two aggregators, which will now omit it",
+                                          format_node_id(make_validator_id(signer)));
+        if (faults_.excluded_voters.bits.empty()) faults_.excluded_voters = SignerSet::create_empty(validator_count);
+        faults_.excluded_voters.insert(signer);
+        note_fault();
+      }
+      signers.insert(signer);
+    }
+  }
+}
+
+void SumCollector::ignore_aggregator(uint32_t aggregator_index) {
+  if (is_faulty(aggregator_index)) return;
+  dependencies_.runtime.logger.warn("ignoring the sums of {}: invalid signature",
+                                    format_node_id(make_aggregator_id(aggregator_index)));
+  faults_.faulty_aggregators.push_back(aggregator_index);
+  note_fault();
+  for (auto& [digest, ballot] : ballots_) {
+    if (ballot.has_quorum) continue;
+    const Ballot previous =
+        std::exchange(ballot, {.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size())});
+    for (const auto& received : previous.sums) {
+      if (received->aggregator_index != aggregator_index) accept_sum(ballot, received);
+    }
+    check_quorum(digest, ballot);
+  }
+}
+
+void SumCollector::note_fault() {
+  if (!fault_expiry_time_) fault_expiry_time_ = dependencies_.runtime.scheduler.get_time() + fault_duration;
+}
+
+const AggregationFaults& SumCollector::get_faults() {
+  if (fault_expiry_time_ && dependencies_.runtime.scheduler.get_time() >= *fault_expiry_time_) {
+    faults_ = {};
+    fault_expiry_time_.reset();
+  }
+  return faults_;
+}
+
+std::vector<NodeId> SumCollector::list_faulty_aggregators() const {
+  std::vector<NodeId> aggregators;
+  std::ranges::transform(faults_.faulty_aggregators, std::back_inserter(aggregators), make_aggregator_id);
+  return aggregators;
+}
+
+}  // namespace proofledger

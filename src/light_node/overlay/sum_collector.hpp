@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "chain/certificate.hpp"
+#include "overlay/messages.hpp"
+#include "runtime/runtime.hpp"
+
+namespace proofledger {
+
+/// Assembles the leader's quorums from the sums of aggregators, and verifies only the total.
+///
+/// An invalid total or an overlap of two sums causes an *audit* of those sums. It always removes a cause: either a sum
+/// is invalid and its aggregator is ignored, or both are valid, and the validators that voted through two aggregators
+/// are excluded. The relays carry the same votes, and complete the ballots meanwhile.
+class SumCollector {
+ public:
+  struct Dependencies {
+    Runtime runtime;
+    const ChainContext& chain;
+    JobQueue& crypto_queue;
+    /// Called at most once for a ballot.
+    std::function<void(const Hash& digest, const AggregateSignature&)> on_quorum;
+  };
+
+  explicit SumCollector(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
+
+  /// The caller bounds the number of open ballots.
+  void open_ballot(const Hash& digest);
+  void close_ballot(const Hash& digest) { ballots_.erase(digest); }
+  /// Fails if `sum` has no signer, or one that is not a validator.
+  Status add_sum(uint32_t aggregator_index, VoteSum sum);
+
+  /// Returns the results of the audits. They are cleared an hour after the first.
+  const AggregationFaults& get_faults();
+  std::vector<NodeId> list_faulty_aggregators() const;
+  uint64_t get_quorum_count() const { return quorum_count_; }
+
+ private:
+  struct ReceivedSum {
+    uint32_t aggregator_index = 0;
+    VoteSum sum;
+  };
+  using SumList = std::vector<std::shared_ptr<const ReceivedSum>>;
+
+  struct Ballot {
+    /// Disjoint.
+    SumList sums;
+    SignerSet signers;
+    uint64_t stake = 0;
+    /// The total is being verified, or has been, and no sum has been removed since.
+    bool is_checked = false;
+    bool has_quorum = false;
+  };
+
+  bool is_faulty(uint32_t aggregator_index) const;
+  void accept_sum(Ballot& ballot, std::shared_ptr<const ReceivedSum> received) const;
+  void check_quorum(const Hash& digest, Ballot& ballot);
+  void audit_sums(SumList sums);
+  void exclude_common_signers(const SumList& sums);
+  void ignore_aggregator(uint32_t aggregator_index);
+  void note_fault();
+
+  Dependencies dependencies_;
+  std::map<Hash, Ballot> ballots_;
+  AggregationFaults faults_;
+  std::optional<TimePoint> fault_expiry_time_;
+  size_t audit_count_ = 0;
+  uint64_t quorum_count_ = 0;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,196 @@
+#include <numeric>
+
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr uint32_t validator_count = 40;
+constexpr uint32_t relay_count = 4;
+
+ClusterOptions make_cluster_options(uint32_t aggregator_count) {
+  ClusterOptions options{
+      .chain = {.validator_count = validator_count, .aggregator_count = aggregator_count, .governance_key_count = 1},
+      .links = {.latency = {100us, 500us}},
+      .wide_area = {.site_profile = SiteProfile::regional, .has_home_links = true}};
+  options.chain.relay_indexes.resize(relay_count);
+  std::iota(options.chain.relay_indexes.begin(), options.chain.relay_indexes.end(), 0);
+  return options;
+}
+
+class AggregatorTest : public LoadedClusterTest {
+ protected:
+  explicit AggregatorTest(uint32_t aggregator_count = 4) : LoadedClusterTest(make_cluster_options(aggregator_count)) {
+    cluster.start_load({.transactions_per_second = 40});
+  }
+
+  ClusterMember& get_aggregator(uint32_t index) { return cluster.get_member(make_aggregator_id(index)); }
+
+  uint64_t sum_validator_numbers(const std::string& name) {
+    uint64_t sum = 0;
+    for (uint32_t index = 0; index < validator_count; ++index) {
+      if (get_validator(index).host.is_running()) sum += get_validator(index).get_number(name);
+    }
+    return sum;
+  }
+
+  /// Requires that the aggregators' sums complete every round of the next 2 s.
+  void expect_aggregated_rounds() {
+    const ClusterMember& leader = cluster.get_leader();
+    const uint64_t round = leader.get_number("certified_round");
+    const uint64_t quorum_count = leader.get_number("aggregated_quorums_total");
+    cluster.run_for(2s);
+    const uint64_t round_count = leader.get_number("certified_round") - round;
+    EXPECT_GE(round_count, 20);
+    // The last quorums may await the holders' acknowledgements.
+    EXPECT_GE(leader.get_number("aggregated_quorums_total") - quorum_count + pipeline_depth, round_count);
+  }
+};
+
+TEST_F(AggregatorTest, ValidatorsUseTheAggregatorOfTheirSiteAndGetEachProposalOnce) {
+  cluster.run_for(2s);
+  size_t proposal_count = 0;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (message.receiver.get_id().role != NodeRole::validator || !is_consensus_message<SignedProposal>(message)) return;
+    ++proposal_count;
+    EXPECT_EQ(message.sender.get_id(), make_aggregator_id(message.receiver.settings.site));
+  });
+  expect_aggregated_rounds();
+  EXPECT_GE(proposal_count, 20 * validator_count);
+  EXPECT_EQ(sum_validator_numbers("uses_aggregator"), validator_count);
+  EXPECT_EQ(cluster.get_leader().get_number("live_aggregator_count"), 4);
+}
+
+TEST_F(AggregatorTest, AggregatorsFollowANewLeader) {
+  cluster.get_leader().host.crash();
+  wait_for_progress(1500ms);
+  expect_aggregated_rounds();
+  cluster.finish();
+}
+
+TEST_F(AggregatorTest, ValidatorsLeaveAnAggregatorThatSendsAnInvalidSum) {
+  get_aggregator(0).restart("inflate-sums");
+  cluster.run_for(4s);
+  EXPECT_THAT(cluster.get_leader().get_status().node_lists["faulty_aggregators"],
+              testing::ElementsAre(make_aggregator_id(0)));
+  EXPECT_EQ(get_aggregator(0).get_number("subscriber_count"), 0);
+  expect_aggregated_rounds();
+}
+
+TEST_F(AggregatorTest, InvalidVotesAreNotBlamedOnAggregators) {
+  for (uint32_t index = 10; index < 20; ++index) get_validator(index).restart("corrupt-votes");
+  cluster.run_for(5s);
+  expect_aggregated_rounds();
+  EXPECT_EQ(cluster.get_leader().get_number("faulty_aggregator_count"), 0);
+  uint64_t penalty_count = 0;
+  for (uint32_t index = 0; index < 4; ++index)
+    penalty_count += get_aggregator(index).get_number("vote_penalties_total");
+  EXPECT_GE(penalty_count, 10);
+}
+
+TEST_F(AggregatorTest, ValidatorsThatVoteThroughEveryAggregatorAreExcluded) {
+  SignerSet excluded_voters;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (!is_consensus_message<SignedHeartbeat>(message) || message.sender.get_id().role != NodeRole::producer) return;
+    excluded_voters = decode_alternative<ConsensusMessage, SignedHeartbeat>(*message.bytes)
+                          .value()
+                          .heartbeat.aggregation_faults.excluded_voters;
+  });
+  for (uint32_t index = 10; index < 20; ++index) get_validator(index).restart("vote-through-all");
+  cluster.run_for(6s);
+  expect_aggregated_rounds();
+  EXPECT_EQ(cluster.get_leader().get_number("faulty_aggregator_count"), 0);
+  EXPECT_FALSE(excluded_voters.bits.empty());
+  for (uint32_t index = 0; index < validator_count; ++index)
+    EXPECT_TRUE((index >= 10 && index < 20) || !excluded_voters.contains(index)) << index;
+}
+
+class PairedAggregatorTest : public AggregatorTest {
+ protected:
+  PairedAggregatorTest() : AggregatorTest(8) {}
+};
+
+TEST_F(PairedAggregatorTest, OtherAggregatorOfTheSiteTakesOverUntilTheFirstReturns) {
+  cluster.run_for(2s);
+  const uint64_t first_count = get_aggregator(1).get_number("subscriber_count");
+  const uint64_t second_count = get_aggregator(5).get_number("subscriber_count");
+  ASSERT_EQ(first_count + second_count, validator_count / 4);
+  ASSERT_GT(first_count, 0);
+  get_aggregator(1).host.crash();
+  cluster.run_for(2s);
+  EXPECT_EQ(get_aggregator(5).get_number("subscriber_count"), first_count + second_count);
+  get_aggregator(1).restart();
+  cluster.run_for(4s);
+  EXPECT_EQ(get_aggregator(1).get_number("subscriber_count"), first_count);
+  EXPECT_EQ(get_aggregator(5).get_number("subscriber_count"), second_count);
+}
+
+class AggregatorChangeTest : public AggregatorTest {
+ protected:
+  AggregatorChangeTest() : AggregatorTest(0) {}
+};
+
+TEST_F(AggregatorChangeTest, GovernanceAddsAndRemovesAggregators) {
+  EpochPlan& plan = cluster.get_plan();
+  apply_change({.aggregators = {{0, plan.create_aggregator(0)}, {1, plan.create_aggregator(1)}}});
+  cluster.run_for(2s);
+  expect_aggregated_rounds();
+  apply_change({.aggregators = {{.index = 0}, {.index = 1}}});
+  EXPECT_EQ(sum_validator_numbers("uses_aggregator"), 0);
+  cluster.finish();
+}
+
+std::string format_test_name(std::string name) {
+  std::ranges::replace(name, '-', '_');
+  return name;
+}
+
+/// The parameters are a behavior, and the number of aggregators that have it.
+class AggregatorFaultTest : public AggregatorTest,
+                            public testing::WithParamInterface<std::tuple<std::string, uint32_t>> {};
+
+TEST_P(AggregatorFaultTest, EveryTransferIsFinalWithin1200Milliseconds) {
+  const auto& [fault_name, faulty_count] = GetParam();
+  const View view = cluster.get_view();
+  for (uint32_t index = 0; index < faulty_count; ++index) apply_behavior(get_aggregator(index), fault_name);
+  EXPECT_LE(measure_latency_max(12s) / 1ms, 1200);
+  EXPECT_EQ(cluster.get_view(), view);
+  for (uint32_t index = 0; index < faulty_count; ++index) get_aggregator(index).restart();
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Behaviors, AggregatorFaultTest,
+                         testing::Combine(testing::Values("crash", "pause", "drop-sums", "withhold-proposals",
+                                                          "inflate-sums"),
+                                          testing::Values(1, 4)),
+                         [](const auto& parameter) {
+                           return fmt::format("{}_in_{}", format_test_name(std::get<0>(parameter.param)),
+                                              std::get<1>(parameter.param));
+                         });
+
+class BypassedRelayTest : public AggregatorTest, public testing::WithParamInterface<std::string> {};
+
+// A quorum needs every one of the 27 other validators.
+TEST_P(BypassedRelayTest, FaultsOfAllRelaysDelayNoTransferAndLoadNoProducer) {
+  cluster.run_for(2s);
+  for (uint32_t index = 0; index < 13; ++index) apply_behavior(get_validator(index), GetParam());
+  EXPECT_LE(measure_latency_max(12s) / 1ms, 600);
+  for (uint32_t index = 13; index < validator_count; ++index)
+    EXPECT_EQ(get_validator(index).get_number("fallbacks_total"), 0) << index;
+}
+
+INSTANTIATE_TEST_SUITE_P(Behaviors, BypassedRelayTest,
+                         testing::Values("crash", "pause", "stall-relay", "drop-votes", "corrupt-votes",
+                                         "inflate-aggregates"),
+                         [](const auto& parameter) { return format_test_name(parameter.param); });
+
+TEST_F(AggregatorTest, FinalitySurvivesTheLossOfAllRelaysAndThenOfAllAggregators) {
+  for (uint32_t index = 0; index < relay_count; ++index) get_validator(index).host.crash();
+  cluster.run_for(2s);
+  for (uint32_t index = 0; index < 4; ++index) get_aggregator(index).restart("drop-sums");
+  wait_for_progress(5s);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace proofledger
