@@ -92,6 +92,37 @@ TEST_F(IngressAccessTest, SubmissionOutsideTheScopeRevealsNothingAboutItsSender)
   EXPECT_THAT(lane, IsEmpty());
 }
 
+// The storm's wallets are lighter senders than the other partner's only one, and it sends every transfer again.
+TEST_F(IngressAccessTest, RetryStormOfOnePartnerNeitherDelaysNorRefusesAnother) {
+  const NodeId storming_client = connect_client(issue_token(full_grant));
+  const NodeId client = connect_client(issue_token(full_grant));
+  const std::vector<Transaction> payouts = make_transfers(0, 2000);
+  std::vector<Transaction> storm;
+  for (AccountId sender = 1; sender < accounts.size(); ++sender)
+    std::ranges::copy(make_transfers(sender, 30), std::back_inserter(storm));
+  submit(client, {payouts.begin(), payouts.begin() + 1000});
+  window_size = lane.size();
+  for (int count = 1000; count < 1100; count += 5) {
+    submit(storming_client, storm);
+    submit(client, {payouts.begin() + count, payouts.begin() + count + 5});
+    window_size += 10;
+    run_for(10ms);
+    ASSERT_EQ(std::ranges::count(lane, 0, &Transaction::sender), count + 5);
+  }
+  EXPECT_THAT(take_refusals(client), IsEmpty());
+  EXPECT_THAT(lane, SizeIs(testing::Gt(1100)));
+}
+
+TEST_F(IngressAccessTest, PartnersThatBothExceedTheirSharesGetEqualOnes) {
+  window_size = 0;
+  const std::string token = issue_token(full_grant);
+  for (AccountId sender = 1; sender <= 3; ++sender) submit(connect_client(token), make_transfers(sender, 20));
+  submit(connect_client(issue_token(full_grant)), make_transfers(0, 100));
+  window_size = 60;
+  run_for(10ms);
+  EXPECT_EQ(std::ranges::count(lane, 0, &Transaction::sender), 30);
+}
+
 TEST_F(IngressAccessTest, AuditorReadsBlocksAndCannotSubmit) {
   commit_block({make_transfer()});
   const NodeId client = connect_client(issue_token({.accounts = {AccountRange()}, .is_read_only = true}));

@@ -180,7 +180,7 @@ class IngressTest : public testing::Test, private IngressHost {
   }
   void certify_state(const Hash&, CertificateHandler on_done) override { on_done(read_certificate); }
   size_t get_lane_capacity() const override { return lane_capacity - std::min(lane_capacity, lane.size()); }
-  size_t get_window_capacity(bool) const override { return window_size - std::min(window_size, lane.size()); }
+  size_t get_admission_credits() const override { return window_size - std::min(window_size, lane.size()); }
   bool removes_needed_copies(const MembershipDelta&) const override { return false; }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return *ledger.executor; }

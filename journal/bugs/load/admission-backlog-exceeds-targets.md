@@ -1,5 +1,7 @@
 # The backlog under overload exceeds its targets
 
+What is open below was fixed with the [admission credits](../../decisions/ordering/admission-credits.md).
+
 **Found by** the unit tests of the [admission window](../../decisions/ordering/admission.md), on their model of a cluster.
 
 **Symptom.** The backlog exceeds 600 ms of work at capacities of 100,000 and 200,000 transfers a second, and 900 ms with large blocks.

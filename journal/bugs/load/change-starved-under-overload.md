@@ -1,5 +1,7 @@
 # A membership change starved under overload
 
+What is open below was fixed with the [admission credits](../../decisions/ordering/admission-credits.md).
+
 **Found by** a model that reviewed the simulator's history: a schedule had been changed to stop its load first.
 
 **Cause.** A change competed for the lane like any transaction of its sender, so an overloaded operator's wallet could not even remove a faulty member.

@@ -1,6 +1,6 @@
 # Overload: pace the lanes
 
-2027-01-08. [Performance](../../../docs/reference/performance.md#overload) has the deployment and the audited runs. The runs here are single, **not audited**, and had a
+2027-01-08. [Credits](admission-credits.md) have since replaced this controller. [Performance](../../../docs/reference/performance.md#overload) has the deployment and the audited runs. The runs here are single, **not audited**, and had a
 surge of 18 s unless stated. Two runs of one version can differ by more than some of the rows do.
 
 ## Problem

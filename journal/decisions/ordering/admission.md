@@ -1,6 +1,6 @@
 # Overload: a measured window, and light senders first
 
-2027-01-08. [Pacing](admission-pacing.md) has since replaced the way in which the window is filled.
+2027-01-08. [Credits](admission-credits.md) have since replaced the window.
 
 ## Problem
 

@@ -30,8 +30,10 @@ constexpr size_t reserved_count_per_client = 64;
 
 /// A change that the governance keys have signed passes the backlog, but anyone can submit copies of it.
 constexpr Duration priority_interval = 1s;
+constexpr size_t change_key_count_max = 16;
 constexpr Duration release_interval = 5ms;
 constexpr uint64_t failing_usage_key = UINT64_MAX;
+constexpr uint64_t anonymous_partner_key = UINT64_MAX;
 
 bool is_key_used(std::optional<SkipReason> reason) {
   return reason == SkipReason::nonce_used || reason == SkipReason::attempt_used;
@@ -186,14 +188,34 @@ uint64_t Admission::get_client_key(NodeId client) const {
       sessions_.get_owner_lookup()(client));
 }
 
+uint64_t Admission::get_partner_key(NodeId client, uint32_t sender_rank, TimePoint now) {
+  const uint64_t client_key = get_client_key(client);
+  const bool has_token = std::holds_alternative<TokenId>(sessions_.get_owner_lookup()(client));
+  return has_token || std::max(sender_rank, client_usage_.get_rank(client_key, now)) <= light_sender_rank_max
+             ? client_key
+             : anonymous_partner_key;
+}
+
 bool Admission::can_wait(NodeId client, uint64_t usage_key, TimePoint now) {
   if (waiting_.get_size() == 0) return true;
-  const uint32_t client_rank = client_usage_.get_rank(get_client_key(client), now);
-  return waiting_.can_accept(compute_queue_rank(client_rank, sender_usage_.get_rank(usage_key, now)), now);
+  const uint32_t rank = sender_usage_.get_rank(usage_key, now);
+  return waiting_.can_accept(get_partner_key(client, rank, now), rank, now);
 }
 
 bool Admission::has_priority(const Candidate& candidate, TimePoint now) const {
-  return is_governance_change(candidate.transaction.operation) && now >= next_priority_time_;
+  const Transaction& transaction = candidate.transaction;
+  if (now < next_priority_time_) return false;
+  const bool is_cancellation = std::holds_alternative<CancelNonces>(transaction.operation) ||
+                               std::holds_alternative<AbortAttempt>(transaction.operation);
+  return is_cancellation ? std::ranges::count(change_keys_, get_transaction_key(transaction)) != 0
+                         : is_governance_change(transaction.operation);
+}
+
+void Admission::record_change(const Transaction& change) {
+  const TransactionKey key = get_transaction_key(change);
+  std::erase(change_keys_, key);
+  change_keys_.push_back(key);
+  if (change_keys_.size() > change_key_count_max) change_keys_.pop_front();
 }
 
 bool Admission::try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key) {
@@ -320,11 +342,11 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
     sessions_.send_refusal(client, submitted, *stateless_reason);
   } else if (reason) {
     refuse_skipped_candidate(client, candidate, *reason);
-  } else if (const MembershipChange* change = find_membership_change(candidate.transaction);
-             change != nullptr && dependencies_.host.removes_needed_copies(change->delta)) {
-    sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
   } else {
-    return true;
+    const MembershipChange* change = find_membership_change(candidate.transaction);
+    if (change != nullptr) record_change(candidate.transaction);
+    if (change == nullptr || !dependencies_.host.removes_needed_copies(change->delta)) return true;
+    sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
   }
   return false;
 } catch (const IdPageError&) {
@@ -362,6 +384,7 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
   AcceptedBatch accepted;
   accepted.transactions.reserve(batch.candidates.size());
   const uint64_t client_key = get_client_key(client);
+  const size_t credit_count = host.get_admission_credits();
   const auto pause = host.get_executor().pause_execution();
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
     const Candidate& candidate = batch.candidates[index];
@@ -376,13 +399,13 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
       sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
       continue;
     }
-    const uint32_t rank = compute_queue_rank(client_usage_.count_transaction(client_key, now),
-                                             sender_usage_.count_transaction(usage_key, now));
-    if (!waiting_.has_item_ahead(rank) && accepted.weight < host.get_window_capacity(rank <= light_queue_rank_max)) {
+    client_usage_.count_transaction(client_key, now);
+    const uint32_t rank = sender_usage_.count_transaction(usage_key, now);
+    if (waiting_.get_size() == 0 && accepted.weight < credit_count) {
       accept_candidate(client, candidate, lane_capacity, accepted);
     } else {
       if (waiting_.get_size() == 0) schedule_release();
-      waiting_.push_item(rank, now, {client, candidate});
+      waiting_.push_item(get_partner_key(client, rank, now), rank, now, {client, candidate});
     }
   }
   append_to_lane(std::move(accepted.transactions));
@@ -400,9 +423,8 @@ void Admission::release_waiting_candidates() {
   const auto pause = host.get_executor().pause_execution();
   waiting_.take_items(
       dependencies_.runtime.scheduler.get_time(),
-      [&](uint32_t rank) {
-        return !is_ready ||
-               accepted.weight < std::min(lane_capacity, host.get_window_capacity(rank <= light_queue_rank_max));
+      [&, credit_count = std::min(lane_capacity, host.get_admission_credits())] {
+        return !is_ready || accepted.weight < credit_count;
       },
       [&](const WaitingCandidate& waiting) {
         if (!check_state(waiting.client, waiting.candidate, std::nullopt, is_ready)) return;

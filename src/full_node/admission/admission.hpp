@@ -2,7 +2,7 @@
 
 #include "admission/nonce_budget.hpp"
 #include "admission/page_read_budget.hpp"
-#include "admission/rank_queue.hpp"
+#include "admission/partner_queue.hpp"
 #include "admission/receipt_delivery.hpp"
 #include "admission/verified_hash_cache.hpp"
 #include "sessions/confirmation_queue.hpp"
@@ -46,6 +46,8 @@ class Admission {
   struct WaitingCandidate {
     NodeId client;
     Candidate candidate;
+
+    size_t get_weight() const { return candidate.get_weight(); }
   };
 
   std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const {
@@ -60,9 +62,13 @@ class Admission {
   uint64_t get_usage_key(const Transaction& transaction) const;
   /// Returns the key under which the client counts in client_usage_. The sessions of a token share one.
   uint64_t get_client_key(NodeId client) const;
+  /// Returns the key under which the client waits. Anyone can open more sessions without a token, so those share
+  /// one, unless both the session and the sender are light.
+  uint64_t get_partner_key(NodeId client, uint32_t sender_rank, TimePoint now);
   bool can_wait(NodeId client, uint64_t usage_key, TimePoint now);
   /// Returns true if the candidate may exceed the limits of the lane and the window, provided that it would execute.
   bool has_priority(const Candidate& candidate, TimePoint now) const;
+  void record_change(const Transaction& change);
   bool try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key);
   void enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed);
   /// Returns false if the queues have no capacity for the candidate.
@@ -96,9 +102,11 @@ class Admission {
   /// Clients do not choose these keys, so the seed need not be secret.
   SenderUsage client_usage_{0};
   TimePoint next_priority_time_ = TimePoint::min();
+  /// Of the last governance changes that passed the state check. A cancellation of one has the priority of a change.
+  std::deque<TransactionKey> change_keys_;
   /// Of transactions that entered verification, by session and sender.
   SenderUsage unverified_usage_{dependencies_.runtime.random.draw_uint64()};
-  RankQueue<WaitingCandidate> waiting_;
+  PartnerQueue<WaitingCandidate> waiting_;
   NonceBudget nonce_budget_{dependencies_.settings.nonce_leaf_budget};
   PageReadBudget page_read_budget_{dependencies_.settings.id_page_reads_per_second};
   /// Of the last final block. A later time could refuse a transaction that an unfinalized block has executed.

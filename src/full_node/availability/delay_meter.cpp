@@ -22,6 +22,7 @@ DelayMeter::DelayMeter(const HolderContext& context) : context_(context) {
 
 void DelayMeter::send_probe() {
   probe_timer_.start_number(++probe_id_, context_.get_time());
+  probe_times_[probe_id_ % probe_times_.size()] = context_.get_time();
   probe_timer_.record_response(context_.self_index, probe_id_, context_.get_time());
   context_.peers.broadcast(Channel::bulk, encode_shared<BulkMessage>(DelayProbe{.id = probe_id_}));
   // A fixed interval could stay in phase with a periodic pause, such as that of a CPU quota.
@@ -30,7 +31,15 @@ void DelayMeter::send_probe() {
 }
 
 void DelayMeter::handle_probe(uint32_t sender_index, const DelayProbe& probe) {
-  if (probe.is_response) return probe_timer_.record_response(sender_index, probe.id, context_.get_time());
+  if (probe.is_response) {
+    if (probe.id <= probe_id_ && probe_id_ - probe.id < probe_times_.size()) {
+      const auto round_trip =
+          std::chrono::duration_cast<Duration>(context_.get_time() - probe_times_[probe.id % probe_times_.size()]);
+      shortest_round_trips_[sender_index] =
+          std::min(round_trip, shortest_round_trips_[sender_index].value_or(round_trip));
+    }
+    return probe_timer_.record_response(sender_index, probe.id, context_.get_time());
+  }
   context_.peers.send(sender_index, Channel::bulk,
                       encode_shared<BulkMessage>(DelayProbe{.id = probe.id, .is_response = true}));
 }
@@ -38,14 +47,19 @@ void DelayMeter::handle_probe(uint32_t sender_index, const DelayProbe& probe) {
 void DelayMeter::update(Height final_height) {
   const TimePoint now = context_.get_time();
   finalization_timer_.start_number(final_height, now);
+  std::vector<Duration> round_trips;
   for (const uint32_t index : context_.chain->leader_candidates) {
     if (context_.peers.has_current_state(index)) {
       finalization_timer_.record_response(index, context_.peers.get_status(index).history.finalized_height, now);
     } else {
       probe_timer_.reset_producer(index, now);
       finalization_timer_.reset_producer(index, now);
+      shortest_round_trips_[index].reset();
     }
+    round_trips.push_back(shortest_round_trips_[index].value_or(0s));
   }
+  std::ranges::sort(round_trips, std::greater());
+  base_round_trip_ = round_trips[(round_trips.size() - 1) / 3];
 }
 
 Duration DelayMeter::get_usual_latency(const ResponseTimer& timer) const {

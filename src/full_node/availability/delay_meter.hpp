@@ -20,6 +20,10 @@ class DelayMeter {
   std::vector<uint16_t> measure_excess_delays();
   /// Returns the time within which two-thirds of the candidates answer a probe.
   Duration get_usual_round_trip() const { return get_usual_latency(probe_timer_); }
+  /// Returns the same without any queue, or the shortest round trip to `leader_index` if that is longer.
+  Duration get_base_round_trip(uint32_t leader_index) const {
+    return std::max(base_round_trip_, shortest_round_trips_[leader_index].value_or(0s));
+  }
 
  private:
   void send_probe();
@@ -32,6 +36,11 @@ class DelayMeter {
   Duration probe_reference_{};
   Duration finalization_reference_{};
   uint64_t probe_id_ = 0;
+  /// By probe id, modulo the size.
+  std::array<TimePoint, 64> probe_times_{};
+  /// By producer index, since that producer last lacked the current state.
+  std::vector<std::optional<Duration>> shortest_round_trips_{producer_count_max};
+  Duration base_round_trip_{};
 };
 
 }  // namespace proofledger

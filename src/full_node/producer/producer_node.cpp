@@ -127,7 +127,7 @@ void ProducerNode::update() {
   const std::optional<BlockKey> head = sequencer_.find_head();
   replica_.track_initial_tail(head ? std::optional(head->height) : std::nullopt);
   const Height pending_height = queries_.get_pending_height();
-  sequencer_.update_window(std::min(proving_.get_proven_height(), pending_height));
+  sequencer_.update_credits(pending_height, proving_.get_proven_height());
   holder_.update_freshness(sequencer_.get_generation_guard().is_pending());
   stage_timer_.record_heights(
       {.available = pending_height, .proven = proving_.get_proven_height(), .certified = ordered_height_});

@@ -26,7 +26,7 @@ class SubmissionSink {
   virtual ~SubmissionSink() = default;
 
   virtual size_t get_lane_capacity() const = 0;
-  virtual size_t get_window_capacity(bool is_light) const = 0;
+  virtual size_t get_admission_credits() const = 0;
   virtual bool removes_needed_copies(const MembershipDelta& delta) const = 0;
   virtual void append_to_lane(std::vector<Transaction> transactions) = 0;
 };
@@ -76,7 +76,7 @@ class QueryService final : private IngressHost {
   uint64_t get_median_time_ms() const override { return guard_.get_median_time_ms(); }
   std::optional<TimeRange> find_clock_range() const override { return guard_.find_clock_range(); }
   size_t get_lane_capacity() const override { return sink_.get_lane_capacity(); }
-  size_t get_window_capacity(bool is_light) const override { return sink_.get_window_capacity(is_light); }
+  size_t get_admission_credits() const override { return sink_.get_admission_credits(); }
   bool removes_needed_copies(const MembershipDelta& delta) const override { return sink_.removes_needed_copies(delta); }
   void append_to_lane(std::vector<Transaction> transactions) override { sink_.append_to_lane(std::move(transactions)); }
   const Executor& get_executor() const override { return pipeline_.get_executor(); }

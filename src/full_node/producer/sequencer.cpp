@@ -232,9 +232,14 @@ void Sequencer::broadcast_status(HolderStatus status) {
 
 void Sequencer::handle_executed(const OrderedBlock& block) {
   pool_.mark_executed(block);
-  executed_transaction_count_ += block.weight;
+  lane_progress_.record_executed(block, holder_context_.get_time());
   for (const auto& batch : block.batches)
-    window_.record_executed_batch(batch.position.producer_index, batch.transaction_count);
+    credits_.record_executed_batch(batch.position.producer_index, batch.transaction_count);
+}
+
+void Sequencer::handle_finalized(const OrderedBlock& block) {
+  pool_.mark_finalized(block);
+  lane_progress_.record_finalized(block.block->descriptor.height);
 }
 
 void Sequencer::handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks) {
@@ -321,34 +326,42 @@ void Sequencer::update_tail_limit() {
       compute_tail_size_max(context_.settings, holder_context_.chain->genesis.proof_profile, std::move(thread_counts));
 }
 
-void Sequencer::update_window(Height proven_height) {
-  const Pipeline& pipeline = context_.pipeline;
-  const Height released_height = std::clamp(holder_.get_releases().get_released_height(),
-                                            pipeline.get_finalized_height(), pipeline.get_executed_height());
+void Sequencer::update_credits(Height available_height, Height proven_height) {
+  const Height finalized_height = context_.pipeline.get_finalized_height();
+  const Height executed_height = context_.pipeline.get_executed_height();
+  const auto count_passed = [&](Height height) {
+    const LaneProgress::Totals totals =
+        lane_progress_.get_totals(std::clamp(height, finalized_height, executed_height));
+    const uint64_t executed_count = lane_progress_.get_totals(executed_height).lane_count;
+    return AdmissionCredits::StageCounts{get_lane_backlog() + executed_count - totals.lane_count, totals.count};
+  };
   // Votes and grants take the same time for any number of transactions. Released blocks that are not finalized here are
   // a backlog.
-  const uint64_t voting_count = pipeline.count_transactions(std::max(proven_height, released_height)) -
-                                pipeline.count_transactions(released_height);
-  const uint64_t pooled_count = pool_.get_transaction_count() + lane_.get_unsealed_count();
-  AdmissionWindow::Sample sample{.backlog = {executed_transaction_count_ + pooled_count,
-                                             pooled_count + pipeline.count_transactions() - voting_count},
-                                 .link_delay = delay_meter_.get_usual_round_trip() / 2,
-                                 .appended_count = lane_.get_appended_count(),
-                                 .lane_pooled_count = get_lane_backlog(),
-                                 .pooled_count = pooled_count,
-                                 .lane_count = holder_context_.peers.get_count()};
+  const Height released_height = holder_.get_releases().get_released_height();
+  const auto [released, finalized] = std::pair(count_passed(released_height), count_passed(finalized_height));
+  AdmissionCredits::StageCounts proven =
+      count_passed(std::max(std::min(available_height, proven_height), released_height));
+  proven.pending_count += finalized.pending_count - released.pending_count;
+  proven.completed_count -= released.completed_count - finalized.completed_count;
+  AdmissionCredits::Sample sample{
+      .appended_count = lane_.get_appended_count(),
+      .stages = {count_passed(available_height), proven},
+      .round_trip = delay_meter_.get_base_round_trip(view_ ? view_->leader : holder_context_.self_index),
+      .disk_delay = lane_progress_.measure_disk_delay(tree_.get_durable_height(), holder_context_.get_time()),
+      .block_interval = context_.get_block_interval(),
+      .lane_count = holder_context_.peers.get_count()};
   for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) {
     sample.prover_thread_count += holder_context_.peers.get_status(index).prover_thread_count;
   }
-  window_.add_sample(holder_context_.get_time(), sample);
+  credits_.add_sample(holder_context_.get_time(), sample);
 }
 
 size_t Sequencer::get_lane_backlog() const {
   return pool_.get_transaction_count(holder_context_.self_index) + lane_.get_unsealed_count();
 }
 
-size_t Sequencer::get_window_capacity(bool is_light) const {
-  const uint64_t limit = window_.get_appended_limit(is_light);
+size_t Sequencer::get_admission_credits() const {
+  const uint64_t limit = credits_.get_appended_limit();
   return limit - std::min(limit, lane_.get_appended_count());
 }
 
@@ -364,7 +377,7 @@ void Sequencer::append_to_lane(std::vector<Transaction> transactions) {
 
 void Sequencer::add_status(NodeStatus& status) const {
   status.numbers["unproven_transfers_max"] = context_.tail_size_max;
-  status.numbers["admission_window_transfers"] = window_.get_size();
+  status.numbers["admission_window_transfers"] = credits_.get_window_size();
   status.numbers["unordered_transfers"] = pool_.get_transaction_count();
   status.numbers["generation_pending"] = generation_guard_.is_pending();
   std::vector<NodeId>& faulty_producers = status.node_lists["faulty_producers"];

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "ordering/lane.hpp"
-#include "producer/admission_window.hpp"
+#include "producer/admission_credits.hpp"
 #include "producer/holder.hpp"
+#include "producer/lane_progress.hpp"
 #include "producer/leader_monitor.hpp"
 #include "producer/leader_role.hpp"
 #include "producer/query_service.hpp"
@@ -57,7 +58,7 @@ class Sequencer final : public SubmissionSink {
 
   void handle_executed(const OrderedBlock& block);
   void handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks);
-  void handle_finalized(const OrderedBlock& block) { pool_.mark_finalized(block); }
+  void handle_finalized(const OrderedBlock& block);
   /// Forgets the batches of `dropped_blocks` and of the pool, which the blocks that a snapshot skips may have ordered.
   void forget_batches(const std::vector<OrderedBlockPtr>& dropped_blocks);
   /// Selects the head or tail of the view again, after the Replica has replaced its state.
@@ -71,10 +72,10 @@ class Sequencer final : public SubmissionSink {
   Status handle_block_order(uint32_t sender_index, BlockOrder order);
 
   void update_tail_limit();
-  /// The blocks up to `proven_height` have a proof and custody.
-  void update_window(Height proven_height);
+  /// The blocks up to these heights have custody, and a proof.
+  void update_credits(Height available_height, Height proven_height);
   size_t get_lane_capacity() const override;
-  size_t get_window_capacity(bool is_light) const override;
+  size_t get_admission_credits() const override;
   bool removes_needed_copies(const MembershipDelta& delta) const override { return removes_needed_copies_(delta); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   /// Returns the last block that the leader of the current view, this producer or another, is known to have ordered.
@@ -139,9 +140,9 @@ class Sequencer final : public SubmissionSink {
   ChangeGuard change_guard_;
   GenerationGuard generation_guard_;
   ProducerContext context_;
-  AdmissionWindow window_{holder_context_.chain->genesis.proof_profile, context_.settings.queue_delay_max,
-                          holder_context_.self_index};
-  uint64_t executed_transaction_count_ = 0;
+  AdmissionCredits credits_{holder_context_.chain->genesis.proof_profile, context_.settings.queue_delay_max,
+                            holder_context_.self_index};
+  LaneProgress lane_progress_{holder_context_.self_index};
 
   std::optional<ActiveView> view_;
   std::vector<BlockKey> inherited_tips_;

@@ -17,7 +17,8 @@ struct ProducerSettings {
   /// The lowest derived number: about 30 s of peak load. Not a configuration key; simulations lower it.
   uint64_t derived_tail_size_min = 5'000'000;
   /// The delay that a backlog may add between admission and proof. Beyond it, the heaviest senders are refused. Minutes
-  /// let a deep tail build up instead, behind which every sender waits. See journal/decisions/ordering/admission.md.
+  /// let a deep tail build up instead, behind which every sender waits. See
+  /// journal/decisions/ordering/admission-credits.md.
   Duration queue_delay_max = 400ms;
   /// Longest time that a transaction waits for its batch to be sealed. A busy lane doubles it.
   Duration batch_interval = 5ms;

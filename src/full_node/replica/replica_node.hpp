@@ -68,7 +68,7 @@ class ReplicaNode final : public LedgerNode, private ReplicaHost, private ReadGu
 
   // SubmissionSink. The holder that gets a transaction applies its own window and checks.
   size_t get_lane_capacity() const override { return forwarder_.get_capacity(); }
-  size_t get_window_capacity(bool /*is_light*/) const override { return forwarder_.get_capacity(); }
+  size_t get_admission_credits() const override { return forwarder_.get_capacity(); }
   bool removes_needed_copies(const MembershipDelta& /*delta*/) const override { return false; }
   void append_to_lane(std::vector<Transaction> transactions) override {
     forwarder_.add_transactions(std::move(transactions));

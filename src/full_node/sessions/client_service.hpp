@@ -40,8 +40,8 @@ class IngressHost {
   virtual void certify_state(const Hash& challenge, CertificateHandler on_done) = 0;
   /// Returns how many more transactions the lane accepts now; 0 once the unproven tail is at its limit.
   virtual size_t get_lane_capacity() const = 0;
-  /// The same for light senders (see SenderUsage) or for the others, within the delay that a backlog may add.
-  virtual size_t get_window_capacity(bool is_light) const = 0;
+  /// The same within the delay that a backlog may add.
+  virtual size_t get_admission_credits() const = 0;
   /// Returns true if `delta` must wait, because it removes a holder whose blocks too few others have.
   virtual bool removes_needed_copies(const MembershipDelta& delta) const = 0;
   /// Orders transactions whose signatures were verified.

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/deployment_benchmark.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -18,8 +17,8 @@ TEST(DistanceTest, IdleProducersThatAreFarApartRefuseNothing) {
   const uint64_t refusal_count = load.sum_statistics().refusal_counts[static_cast<size_t>(RefusalReason::overloaded)];
   fmt::print("p50 {} ms, p99 {} ms, {} refusals\n", load.get_latency(50) / 1ms, load.get_latency(99) / 1ms,
              refusal_count);
-  expect_known_failure("admission takes the delay between sites for a queue",
-                       [&] { EXPECT_TRUE(refusal_count == 0 && load.get_latency(99) <= 2s); });
+  EXPECT_EQ(refusal_count, 0);
+  EXPECT_LE(load.get_latency(99), 2s);
 }
 
 TEST(DistanceTest, ReferenceDeploymentSustainsThePeakUnderBothSiteProfiles) {

@@ -19,6 +19,7 @@ constexpr Duration calibration_duration = 2s;
 /// The defaults are the goals under overload.
 struct OverloadLimits {
   int64_t goodput_percent_min = 95;
+  int64_t drain_goodput_percent_min = 95;
   int64_t light_p99_ms_max = 1000;
   int64_t light_refusal_count_max = 0;
   uint64_t view_change_count_max = 0;
@@ -27,8 +28,8 @@ struct OverloadLimits {
 };
 
 struct OverloadFigures {
-  /// The lower of the rates during the overload and during its drain.
   int64_t goodput = 0;
+  int64_t drain_goodput = 0;
   int64_t light_p99_ms = 0;
   int64_t light_refusal_count = 0;
   /// The ordered transactions, duplicates included, as a percentage of the transfers.
@@ -37,9 +38,11 @@ struct OverloadFigures {
   uint64_t view_change_count = 0;
 
   bool is_within(const OverloadLimits& limits) const {
-    return goodput >= capacity * limits.goodput_percent_min / 100 && light_p99_ms <= limits.light_p99_ms_max &&
-           light_refusal_count <= limits.light_refusal_count_max && ordered_percent < limits.ordered_percent_max &&
-           final_p99_ms <= limits.final_p99_ms_max && view_change_count <= limits.view_change_count_max;
+    return goodput >= capacity * limits.goodput_percent_min / 100 &&
+           drain_goodput >= capacity * limits.drain_goodput_percent_min / 100 &&
+           light_p99_ms <= limits.light_p99_ms_max && light_refusal_count <= limits.light_refusal_count_max &&
+           ordered_percent < limits.ordered_percent_max && final_p99_ms <= limits.final_p99_ms_max &&
+           view_change_count <= limits.view_change_count_max;
   }
 };
 
@@ -47,7 +50,8 @@ struct OverloadFigures {
 /// variable PROOFLEDGER_OVERLOAD_SECONDS selects the duration of the overload.
 class OverloadScenario {
  public:
-  explicit OverloadScenario(uint64_t offset = 0) : seed_offset(offset) {}
+  explicit OverloadScenario(uint64_t offset = 0, SiteProfile profile = SiteProfile::regional)
+      : seed_offset(offset), site_profile(profile) {}
 
   OverloadFigures saturate_provers() {
     start_cluster(producer_count * 1'000'000 / capacity);
@@ -78,7 +82,11 @@ class OverloadScenario {
   OverloadFigures saturate_uplinks() {
     start_cluster();
     LinkBottleneck bottleneck(cluster->get_simulator());
-    run_load(capacity, calibration_duration);
+    cluster->get_network().add_observer([this](const SentMessage& message) {
+      if (message.channel == Channel::bulk && has_alternative_tag<BulkMessage, LaneBatch>(*message.bytes))
+        sent_batch_size += message.bytes->size();
+    });
+    calibrate_resource([this] { return sent_batch_size; });
     for (const SimulatedHost* host : producers) bottleneck.limit_uplink(*host, 100);
     return measure_overload();
   }
@@ -87,10 +95,8 @@ class OverloadScenario {
     start_cluster();
     const SimulatedFileSystem& disk = producers.front()->get_file_system();
     run_load(capacity, 200ms);
-    const uint64_t initial_size = disk.get_used_size();
-    run_load(capacity, calibration_duration);
-    for (SimulatedHost* host : producers)
-      host->settings.disk_bytes_per_second = (disk.get_used_size() - initial_size) / (calibration_duration / 1s);
+    calibrate_resource([&disk] { return disk.get_used_size(); });
+    for (SimulatedHost* host : producers) host->settings.disk_bytes_per_second = resource_bytes_per_second;
     return measure_overload();
   }
 
@@ -103,9 +109,11 @@ class OverloadScenario {
       // As at peak, most bytes of a batch are those of its transactions.
       options.settings.producer.batch_interval = 20ms;
     };
-    cluster = std::make_unique<ReferenceCluster>(
-        "", std::vector<uint32_t>(),
-        LoadScale{.transfer_cpu_us = transfer_cpu_us, .modify_options = modify_options, .seed_offset = seed_offset});
+    cluster = std::make_unique<ReferenceCluster>("", std::vector<uint32_t>(),
+                                                 LoadScale{.transfer_cpu_us = transfer_cpu_us,
+                                                           .modify_options = modify_options,
+                                                           .seed_offset = seed_offset,
+                                                           .site_profile = site_profile});
     cluster->get_load().set_sender_distribution([&random = cluster->get_simulator().get_random()] {
       const size_t first_sender = size_t{1} << random.draw_index(sender_bit_width_max);
       return static_cast<AccountId>(random.draw_chance(50) ? 0 : first_sender + random.draw_index(first_sender));
@@ -117,6 +125,14 @@ class OverloadScenario {
   void run_load(uint32_t transfers_per_second, Duration duration) {
     cluster->get_load().schedule_transfers(transfers_per_second, duration);
     cluster->run_for(duration);
+  }
+
+  /// Measures the bytes a second that `capacity` takes of a resource. `get_size` returns those that it has carried.
+  void calibrate_resource(std::function<uint64_t()> get_size) {
+    get_resource_size = std::move(get_size);
+    const uint64_t initial_size = get_resource_size();
+    run_load(capacity, calibration_duration);
+    resource_bytes_per_second = (get_resource_size() - initial_size) / (calibration_duration / 1s);
   }
 
   /// Pauses `host` for the CPU time of the transactions that were sent to it since its last pause.
@@ -149,6 +165,11 @@ class OverloadScenario {
     const View view = cluster->get_view();
     const TimePoint start_time = simulator.get_time();
     const TimePoint end_time = start_time + duration;
+    std::vector<uint64_t> resource_sizes;
+    for (const Duration delay : {Duration(500ms), duration}) {
+      if (get_resource_size)
+        cluster->get_simulator().schedule(delay, [&] { resource_sizes.push_back(get_resource_size()); });
+    }
     run_load(2 * capacity, duration);
     const auto is_excess = [&](const auto& transfer) {
       return transfer.submit_time < end_time && !transfer.receipt_time;
@@ -167,7 +188,12 @@ class OverloadScenario {
     const auto is_light = [&](const TimedTransfer& transfer) {
       return transfer.sender >= light_sender_min && transfer.submit_time >= start_time;
     };
-    const int64_t goodput = compute_goodput(start_time + 1s, end_time + 1s);
+    // The light senders that go first take more bytes for a transfer than the calibrating load, half of which has one
+    // sender and so one public key. A byte rate therefore counts by the share of it that carried transactions.
+    const int64_t goodput = get_resource_size ? static_cast<int64_t>((resource_sizes.at(1) - resource_sizes.at(0)) *
+                                                                     capacity / resource_bytes_per_second) *
+                                                    1s / (duration - 500ms)
+                                              : compute_goodput(start_time + 1s, end_time + 1s);
     const int64_t drain_goodput = compute_goodput(end_time + 1s, std::max(drain_time - 1s, end_time + 2s));
     const int64_t light_p99_ms = compute_p99_ms(is_light);
     const auto light_refusal_count =
@@ -180,7 +206,8 @@ class OverloadScenario {
         "changes; p99 after the drain {} ms\n",
         goodput, drain_goodput, light_p99_ms, light_refusal_count, transfers.size(), ordered_count,
         cluster->get_load().count_resends(), cluster->get_view() - view, final_p99_ms);
-    return {.goodput = std::min(goodput, drain_goodput),
+    return {.goodput = goodput,
+            .drain_goodput = drain_goodput,
             .light_p99_ms = light_p99_ms,
             .light_refusal_count = light_refusal_count,
             .ordered_percent = (ordered_count + 1) * 100 / transfers.size(),
@@ -188,62 +215,90 @@ class OverloadScenario {
             .view_change_count = cluster->get_view() - view};
   }
 
+  std::function<uint64_t()> get_resource_size;
+  uint64_t resource_bytes_per_second = 0;
+  uint64_t sent_batch_size = 0;
   uint64_t seed_offset;
+  SiteProfile site_profile;
   std::map<const SimulatedHost*, Duration> due_cpu_times;
   std::unique_ptr<ReferenceCluster> cluster;
   HostList producers;
 };
 
-// These miss the goals in the first seconds; see journal/decisions/ordering/admission.md. The wider limits only rule
-// out a collapse.
-constexpr OverloadLimits protocol_thread_limits{
-    .goodput_percent_min = 60, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200};
-constexpr OverloadLimits uplink_limits{.goodput_percent_min = 70,
-                                       .light_p99_ms_max = 5000,
-                                       .light_refusal_count_max = 1200,
-                                       .view_change_count_max = 2,
-                                       .ordered_percent_max = 103,
+// The wider limits apply beside the expected failures. See journal/decisions/ordering/admission-credits.md.
+constexpr OverloadLimits protocol_thread_limits{.drain_goodput_percent_min = 80, .light_p99_ms_max = 1300};
+constexpr OverloadLimits uplink_limits{.goodput_percent_min = 90,
+                                       .drain_goodput_percent_min = 70,
+                                       .light_p99_ms_max = 1500,
+                                       .light_refusal_count_max = 50,
+                                       .view_change_count_max = 1,
                                        .final_p99_ms_max = 750};
-constexpr OverloadLimits disk_limits{.goodput_percent_min = 85, .light_p99_ms_max = 2000};
-
-void expect_missed_goals(const OverloadFigures& figures) {
-  expect_known_failure("an overload misses the goals for goodput or light senders",
-                       [&] { EXPECT_TRUE(figures.is_within({})); });
-}
 
 TEST(OverloadTest, ProversAreTheLimit) {
   EXPECT_TRUE(OverloadScenario().saturate_provers().is_within({}));
 }
 
-TEST(OverloadTest, SaturatedProtocolThreadsCauseNoCollapse) {
+TEST(OverloadTest, DisksAreTheLimit) {
+  EXPECT_TRUE(OverloadScenario().saturate_disks().is_within({}));
+}
+
+TEST(OverloadTest, ProtocolThreadsAreTheLimit) {
   const OverloadFigures figures = OverloadScenario().saturate_protocol_threads();
   EXPECT_TRUE(figures.is_within(protocol_thread_limits));
-  expect_missed_goals(figures);
+  expect_known_failure("refusals take over 5% of saturated threads while one sender's backlog drains",
+                       [&] { EXPECT_TRUE(figures.is_within({})); });
 }
 
 TEST(OverloadTest, UplinksAreTheLimit) {
   const OverloadFigures figures = OverloadScenario().saturate_uplinks();
   EXPECT_TRUE(figures.is_within(uplink_limits));
-  expect_missed_goals(figures);
+  // One seed can meet the goals.
+  bool meets_goals = figures.is_within({});
+  for (uint64_t seed_offset = 1; meets_goals && seed_offset < 20; ++seed_offset)
+    meets_goals = OverloadScenario(seed_offset).saturate_uplinks().is_within({});
+  expect_known_failure("the first second of an overload of the uplinks delays light senders by over 1 s",
+                       [&] { EXPECT_TRUE(meets_goals); });
 }
 
-TEST(OverloadTest, SaturatedDisksCauseNoCollapse) {
-  const OverloadFigures figures = OverloadScenario().saturate_disks();
-  EXPECT_TRUE(figures.is_within(disk_limits));
-  expect_missed_goals(figures);
+using Bottleneck = OverloadFigures (OverloadScenario::*)();
+constexpr std::array bottlenecks{&OverloadScenario::saturate_provers, &OverloadScenario::saturate_disks,
+                                 &OverloadScenario::saturate_protocol_threads, &OverloadScenario::saturate_uplinks};
+using LongRunningOverloadTest = testing::TestWithParam<std::tuple<Bottleneck, SiteProfile, uint64_t>>;
+
+// Every seed is a test of its own, so one miss hides no other.
+TEST_P(LongRunningOverloadTest, NoSeedCollapses) {
+  const auto [saturate_resource, site_profile, seed_offset] = GetParam();
+  const bool is_global = site_profile == SiteProfile::global;
+  EXPECT_TRUE(std::invoke(saturate_resource, OverloadScenario(seed_offset, site_profile))
+                  .is_within({.goodput_percent_min = is_global ? 75 : 85,
+                              .drain_goodput_percent_min = 70,
+                              .light_p99_ms_max = 3500,
+                              .light_refusal_count_max = 500,
+                              .view_change_count_max = 1,
+                              .ordered_percent_max = 103,
+                              .final_p99_ms_max = is_global ? 2000 : 750}));
 }
 
-TEST(LongRunningOverloadTest, LimitsHoldWithOtherSeeds) {
-  for (const auto& [saturate_resource, limits] :
-       {std::pair(&OverloadScenario::saturate_provers, OverloadLimits()),
-        std::pair(&OverloadScenario::saturate_protocol_threads, protocol_thread_limits),
-        std::pair(&OverloadScenario::saturate_disks, disk_limits)}) {
-    bool is_within_limits = true;
-    for (uint64_t seed_offset = 1; is_within_limits && seed_offset < 20; ++seed_offset) {
-      is_within_limits = std::invoke(saturate_resource, OverloadScenario(seed_offset)).is_within(limits);
-    }
-    expect_known_failure("an overload exceeds its limits with some seeds", [&] { EXPECT_TRUE(is_within_limits); });
+std::string format_case_name(const testing::TestParamInfo<LongRunningOverloadTest::ParamType>& parameter) {
+  constexpr std::array names{"provers", "disks", "threads", "uplinks"};
+  const auto [saturate_resource, site_profile, seed_offset] = parameter.param;
+  return fmt::format("{}_{}_{}", names.at(std::ranges::find(bottlenecks, saturate_resource) - bottlenecks.begin()),
+                     get_site_profile_name(site_profile), seed_offset);
+}
+
+INSTANTIATE_TEST_SUITE_P(LongRunningSeeds, LongRunningOverloadTest,
+                         testing::Combine(testing::ValuesIn(bottlenecks),
+                                          testing::Values(SiteProfile::regional, SiteProfile::global),
+                                          testing::Range<uint64_t>(0, 6)),
+                         format_case_name);
+
+TEST(LongRunningOverloadGoalsTest, ProversAndDisksMeetTheGoalsWithOtherSeeds) {
+  int miss_count = 0;
+  for (const Bottleneck saturate_resource : std::span(bottlenecks).first(2)) {
+    for (uint64_t seed_offset = 1; seed_offset < 20; ++seed_offset)
+      miss_count += !std::invoke(saturate_resource, OverloadScenario(seed_offset)).is_within({});
   }
+  expect_known_failure("an overload misses a goal with some seeds", [&] { EXPECT_EQ(miss_count, 0); });
 }
 
 }  // namespace

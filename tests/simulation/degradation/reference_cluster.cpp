@@ -59,7 +59,7 @@ void log_ballots(Simulator& simulator) {
 ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vector<uint32_t>& faulty_indexes,
                                    const LoadScale& scale)
     : SimulatedCluster(make_options(scale)), transfers_per_second_(scale.transfers_per_second) {
-  set_latencies();
+  set_latencies(scale.site_profile);
   log_ballots(get_simulator());
   for (const uint32_t index : fault_name.empty() ? std::vector<uint32_t>() : faulty_indexes) {
     const NodeId id = make_producer_id(index);
@@ -73,7 +73,7 @@ ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vecto
   wait_until_ready();
 }
 
-void ReferenceCluster::set_latencies() {
+void ReferenceCluster::set_latencies(SiteProfile site_profile) {
   const HostList hosts = get_simulator().get_hosts();
   std::vector<Duration> home_round_trips;
   for (const SimulatedHost* host : hosts) {
@@ -84,8 +84,10 @@ void ReferenceCluster::set_latencies() {
     for (size_t second = 0; second < first; ++second) {
       Duration round_trip = home_round_trips[first] + home_round_trips[second];
       if (home_round_trips[first] > 0ms && home_round_trips[second] > 0ms) round_trip /= 2;
-      const uint32_t index_distance = hosts[first]->get_id().index - hosts[second]->get_id().index;
-      if (round_trip == 0ms) round_trip = index_distance % failure_domain_count == 0 ? 1ms : 20ms;
+      // home_round_trip covers the distance between regional sites.
+      if (round_trip == 0ms || site_profile == SiteProfile::global)
+        round_trip += get_site_round_trip(site_profile, hosts[first]->settings.site, hosts[second]->settings.site);
+      round_trip = std::max<Duration>(round_trip, 1ms);
       get_network().set_link_settings(*hosts[first], *hosts[second],
                                       {.latency = {round_trip / 2, round_trip / 2 + 1ms}});
     }

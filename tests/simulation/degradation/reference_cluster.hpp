@@ -14,6 +14,7 @@ struct LoadScale {
   void (*modify_options)(ClusterOptions&) = nullptr;
   /// Is added to the seed.
   uint64_t seed_offset = 0;
+  SiteProfile site_profile = SiteProfile::regional;
 };
 
 /// As at peak, the provers are two-thirds busy, and a client's budget for hedges covers few of its transfers.
@@ -45,10 +46,10 @@ class ReferenceCluster : public SimulatedCluster {
   void partition_gradually(const HostList& side, Duration duration);
 
  private:
-  void set_latencies();
+  void set_latencies(SiteProfile site_profile);
 
   uint32_t transfers_per_second_;
-  ClientLoad load_{get_simulator(), get_chain(), failure_domain_count};
+  ClientLoad load_{get_simulator(), get_chain(), failure_domain_count, {.submission_timeout = 1h}};
   std::optional<LinkBottleneck> bottleneck_;
 };
 

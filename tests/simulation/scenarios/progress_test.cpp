@@ -119,8 +119,7 @@ TEST(GovernanceUnderOverloadTest, CancellationFromTheHeaviestSenderIsFinalWithin
     cluster.wait_until("the cancellation is final without load", has_receipt, 2min);
     ASSERT_EQ(cancellation.record.value().transaction_hash, hash_transaction(cancellation.transaction));
   }
-  expect_known_failure("the cancellation of a membership change has no priority in admission",
-                       [&] { EXPECT_TRUE(is_final); });
+  EXPECT_TRUE(is_final);
 }
 
 /// Random scenarios with similar settings can miss the timeout of SimulatedCluster::finish().
