@@ -8,18 +8,23 @@
 namespace proofledger {
 namespace {
 
+/// The parts of queue_delay_max that transactions may wait for links and threads, for disks, and for provers. Every
+/// later message, votes included, waits for the same links and threads again, so their part is the smallest.
+constexpr double link_queue_fraction = 0.1;
+constexpr double disk_queue_fraction = 0.4;
+constexpr double proving_queue_fraction = 0.625;
 /// The delay allows for the proof of one block, as this many transfers and merged children in sequence.
 constexpr int sequential_proof_step_count = 64;
 /// A lane may always have this many unproven transactions.
 constexpr double lane_window_min = 96;
 /// The demand of another lane is taken to be this multiple of its recent rate, so that it can grow to an equal share.
 constexpr double lane_demand_factor = 1.25;
-/// The pacing gain of each round.
-constexpr std::array gain_cycle{1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0};
-constexpr double window_gain = 2;
-constexpr int rate_round_count = 10;
-/// An older base delay is replaced, after a round at half of the window.
-constexpr Duration base_delay_lifetime = 10s;
+/// Unused credits expire after this many block intervals. A busy producer takes its transactions in bursts.
+constexpr double burst_interval_count = 3;
+/// A view change or a stall looks like a capacity of 0. So the earlier load, with a margin for resends, stays admitted
+/// for this multiple of queue_delay_max, and for as long as the stages then complete more.
+constexpr double stall_delay_factor = 6;
+constexpr double earlier_rate_factor = 1.1;
 
 }  // namespace
 
@@ -35,63 +40,71 @@ void AdmissionCredits::record_executed_batch(uint32_t lane_index, uint32_t trans
   if (lane_index < executed_counts_.size()) executed_counts_[lane_index] += transaction_count;
 }
 
-void AdmissionCredits::update_estimates(TimePoint now, const Sample& sample) {
-  const StageCounts& counts = sample.stages[proving];
-  if (sample.appended_count > appended_count_) arrivals_.push_back({now, appended_count_ = sample.appended_count});
-  std::optional<Seconds> delay;
-  for (; !arrivals_.empty() && arrivals_.front().count + counts.pending_count <= appended_count_; arrivals_.pop_front())
-    delay = now - arrivals_.front().time;
-  if (delay) {
-    delay_ = *delay;
-    if (!base_delay_ || delay_ <= *base_delay_ || now - base_delay_time_ > base_delay_lifetime + 2 * delay_) {
-      base_delay_ = delay_;
-      base_delay_time_ = now;
-    }
-  }
-  const Seconds round_duration = std::max<Seconds>(delay_, 2 * sample.block_interval);
-  if (counts.completed_count <= round_start_.count || now - round_start_.time < round_duration) return;
-  const double rate =
-      static_cast<double>(counts.completed_count - round_start_.count) / Seconds(now - round_start_.time).count();
-  round_start_ = {now, counts.completed_count};
-  ++round_count_;
-  while (!rate_maxima_.empty() && rate_maxima_.back().rate <= rate) rate_maxima_.pop_back();
-  rate_maxima_.push_back({now, rate});
-  while (now - rate_maxima_.front().time > rate_round_count * round_duration) rate_maxima_.pop_front();
-}
-
 void AdmissionCredits::add_sample(TimePoint now, const Sample& sample) {
   const Seconds elapsed_time = now - std::exchange(sample_time_, now);
-  if (sample.appended_count >= appended_limit_) last_limit_time_ = now;
-  update_estimates(now, sample);
-  for (double& count : std::span(executed_counts_).first(sample.lane_count))
-    count = std::max(count * std::exp(-elapsed_time / queue_delay_max_), 1.0);
+  update_meters(now, sample);
+  update_averages(elapsed_time, sample);
   const double lane_share = compute_lane_share(sample.lane_count);
-  const Seconds base_delay = base_delay_.value_or(3 * sample.round_trip + queue_delay_max_) + sample.block_interval;
-  const Seconds delay_max = window_gain * base_delay;
-  const auto appended_count = static_cast<double>(appended_count_);
-  if (!paced_limit_ && !arrivals_.empty() && now - arrivals_.front().time > delay_max + sample.block_interval) {
-    paced_limit_ = appended_count;
-    last_limit_time_ = now;
-  }
-  if (now - last_limit_time_ > rate_round_count * base_delay) paced_limit_.reset();
-
-  double window_size =
-      static_cast<double>(sample.prover_thread_count) * ((base_delay + queue_delay_max_) / transfer_proving_time_);
-  double limit = INFINITY;
-  if (paced_limit_) {
-    const double capacity = rate_maxima_.empty() ? 0 : rate_maxima_.front().rate;
-    const bool probes_base_delay = now - base_delay_time_ > base_delay_lifetime;
-    window_size = std::min(window_size, capacity * delay_max.count() / (probes_base_delay ? 2 : 1));
-    const double rate = gain_cycle[round_count_ % gain_cycle.size()] *
-                        std::max(capacity * lane_share, lane_window_min / delay_max.count());
-    paced_limit_ = std::min(*paced_limit_ + rate * elapsed_time.count(),
-                            appended_count + 3 * rate * Seconds(sample.block_interval).count());
-    limit = *paced_limit_;
-  }
+  const double nominal_capacity = static_cast<double>(sample.prover_thread_count) / transfer_proving_time_.count();
+  const double proving_capacity = std::min(meters_[proving].find_capacity().value_or(INFINITY), nominal_capacity);
+  const std::optional<double> custody_capacity = meters_[custody].find_capacity();
+  const double capacity = std::min(custody_capacity.value_or(INFINITY), proving_capacity);
+  const double window_size = capacity * meters_[proving].get_target_delay().count();
   window_size_ = static_cast<uint64_t>(window_size);
-  const double free_count =
-      std::max(window_size * lane_share, lane_window_min) - static_cast<double>(sample.stages[proving].pending_count);
-  appended_limit_ = static_cast<uint64_t>(std::min(limit, appended_count + std::max(free_count, 0.0)));
+
+  if (!custody_capacity && !meters_[proving].find_capacity()) {
+    // Without this limit, a file would be executed whole before its first block was late.
+    const auto lane_window_size = static_cast<uint64_t>(std::max(window_size * lane_share, lane_window_min));
+    appended_limit_ =
+        appended_count_ + lane_window_size - std::min(sample.stages[proving].pending_count, lane_window_size);
+    return pacing_.reset();
+  }
+  if (!pacing_) start_pacing(now);
+  double rate = compute_stage_rate(now, proving, proving_capacity * lane_share, sample);
+  if (custody_capacity) rate = std::min(rate, compute_stage_rate(now, custody, *custody_capacity * lane_share, sample));
+  const bool is_draining_stall = capacity > pacing_->earlier_rate && rate < pacing_->earlier_rate * lane_share;
+  if (now - pacing_->start_time > stall_delay_factor * queue_delay_max_ && !is_draining_stall)
+    pacing_->earlier_rate = 0;
+  rate = std::max(rate, pacing_->earlier_rate * lane_share);
+  const double burst_count = std::max(rate * burst_interval_count * Seconds(sample.block_interval).count(), 1.0);
+  pacing_->limit =
+      std::min(pacing_->limit + rate * elapsed_time.count(), static_cast<double>(appended_count_) + burst_count);
+  appended_limit_ = static_cast<uint64_t>(pacing_->limit);
+}
+
+void AdmissionCredits::update_meters(TimePoint now, const Sample& sample) {
+  // A retransmission on each of two hops, or a change to a distant leader, adds round trips but is no queue.
+  const Seconds link_time =
+      std::max<Seconds>(link_queue_fraction * queue_delay_max_, 2 * sample.round_trip) + sample.block_interval;
+  // Half of the delay of a busy disk is the wait for its previous write.
+  const Seconds disk_time = std::min<Seconds>(sample.disk_delay / 2, disk_queue_fraction * queue_delay_max_);
+  const Seconds proving_time = proving_queue_fraction * queue_delay_max_;
+  const auto add_stage_sample = [&](Stage stage, Seconds target, Seconds saturating_time, Seconds initial_base_delay) {
+    meters_[stage].add_sample(now, {.appended_count = sample.appended_count,
+                                    .pending_count = sample.stages[stage].pending_count,
+                                    .completed_count = sample.stages[stage].completed_count,
+                                    .is_limited = sample.appended_count >= appended_limit_,
+                                    .block_interval = sample.block_interval,
+                                    .queue_time_target = target,
+                                    .saturating_queue_time = saturating_time,
+                                    .initial_base_delay = initial_base_delay});
+  };
+  // Ordering, custody and a lease take a round trip each.
+  const Seconds path_delay = 3 * sample.round_trip;
+  add_stage_sample(custody, link_time + disk_time, (link_time + disk_time) / 2, path_delay + proving_time);
+  // Proofs of larger blocks take longer, and the provers' nominal capacity covers the time until the target is reached.
+  const Seconds proving_target = link_time + proving_time + meters_[custody].get_queue_time();
+  add_stage_sample(proving, proving_target, proving_target, path_delay);
+}
+
+void AdmissionCredits::update_averages(Seconds elapsed_time, const Sample& sample) {
+  const double decay_factor = std::exp(-elapsed_time / queue_delay_max_);
+  for (double& count : std::span(executed_counts_).first(sample.lane_count))
+    count = std::max(count * decay_factor, 1.0);
+  const Seconds time_constant = meters_[custody].get_target_delay();
+  const uint64_t count = sample.appended_count - std::exchange(appended_count_, sample.appended_count);
+  recent_rate_ =
+      recent_rate_ * std::exp(-elapsed_time / time_constant) + static_cast<double>(count) / time_constant.count();
 }
 
 double AdmissionCredits::compute_lane_share(uint32_t lane_count) const {
@@ -101,6 +114,27 @@ double AdmissionCredits::compute_lane_share(uint32_t lane_count) const {
     competing_lane_count += std::min(lane_demand_factor * executed_counts_[index] / executed_counts_[lane_index_], 1.0);
   }
   return 1 / competing_lane_count;
+}
+
+double AdmissionCredits::compute_stage_rate(TimePoint now, Stage stage, double lane_capacity,
+                                            const Sample& sample) const {
+  const StageMeter& meter = meters_[stage];
+  lane_capacity = std::max(lane_capacity, lane_window_min / meters_[proving].get_target_delay().count());
+  // By Little's law, the target is met at a backlog of lane_capacity times the target delay. This rate corrects the
+  // difference within that delay.
+  const double rate =
+      2 * lane_capacity - static_cast<double>(sample.stages[stage].pending_count) / meter.get_target_delay().count();
+  // The first measurements of a capacity are too low, and one that no queue confirms may be outdated.
+  const bool is_outdated = meter.find_capacity() && meter.has_drained(now);
+  return std::max(rate, is_outdated ? 2 * recent_rate_ : recent_rate_ / 2);
+}
+
+void AdmissionCredits::start_pacing(TimePoint now) {
+  const bool was_overloaded =
+      std::ranges::any_of(meters_, [&](const StageMeter& meter) { return meter.has_reverted_base_delay(now); });
+  pacing_ = {.start_time = now,
+             .earlier_rate = was_overloaded ? 0 : earlier_rate_factor * meters_[proving].measure_earlier_rate(now),
+             .limit = static_cast<double>(appended_count_)};
 }
 
 }  // namespace proofledger

@@ -1,15 +1,13 @@
 #pragma once
 
 #include <array>
-#include <deque>
-#include <optional>
 
-#include "base/time.hpp"
 #include "chain/genesis.hpp"
+#include "producer/stage_meter.hpp"
 
 namespace proofledger {
 
-/// Paces this producer's lane at its share of the highest recent rate, and bounds its backlog by the lowest delay.
+/// Paces this producer's lane at its share of the slowest stage, from the moment at which transactions queue there.
 /// Every producer sees the same blocks, so they need not exchange anything. See
 /// journal/decisions/ordering/admission-credits.md.
 class AdmissionCredits {
@@ -47,40 +45,35 @@ class AdmissionCredits {
   uint64_t get_window_size() const { return window_size_; }
 
  private:
-  using Seconds = std::chrono::duration<double>;
+  using Seconds = StageMeter::Seconds;
 
-  struct Step {
-    TimePoint time;
-    /// The total after the step.
-    uint64_t count = 0;
-  };
-  struct RateSample {
-    TimePoint time;
-    double rate = 0;
+  /// Exists while a stage is saturated.
+  struct Pacing {
+    TimePoint start_time;
+    /// The rate of all lanes before, while it is still admitted; otherwise 0.
+    double earlier_rate = 0;
+    /// As appended_limit_, with the fraction that accrues between samples.
+    double limit = 0;
   };
 
-  void update_estimates(TimePoint now, const Sample& sample);
+  void update_meters(TimePoint now, const Sample& sample);
+  /// Updates recent_rate_ and executed_counts_.
+  void update_averages(Seconds elapsed_time, const Sample& sample);
   /// Returns this lane's max-min fair share of all admissions.
   double compute_lane_share(uint32_t lane_count) const;
+  /// Returns the rate that a stage allows this lane, if it completes `lane_capacity` of its transactions a second.
+  double compute_stage_rate(TimePoint now, Stage stage, double lane_capacity, const Sample& sample) const;
+  void start_pacing(TimePoint now);
 
   Seconds transfer_proving_time_;
   Seconds queue_delay_max_;
   uint32_t lane_index_;
+  std::array<StageMeter, stage_count> meters_;
   /// By lane. They decay with queue_delay_max_ as the time constant.
   std::array<double, producer_count_max> executed_counts_{};
-  /// Of this lane, from the oldest that is not proven.
-  std::deque<Step> arrivals_;
-  /// The completions of all lanes at the start of the current round.
-  Step round_start_;
-  /// By descending rate.
-  std::deque<RateSample> rate_maxima_;
-  uint64_t round_count_ = 0;
-  std::optional<Seconds> base_delay_;
-  TimePoint base_delay_time_;
-  Seconds delay_{};
-  /// Without a value, only the provers' nominal capacity limits the lane.
-  std::optional<double> paced_limit_;
-  TimePoint last_limit_time_;
+  /// Of this lane's admissions, with the custody stage's target delay as the time constant.
+  double recent_rate_ = 0;
+  std::optional<Pacing> pacing_;
   TimePoint sample_time_;
   uint64_t appended_count_ = 0;
   uint64_t appended_limit_ = 0;

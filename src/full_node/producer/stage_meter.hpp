@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace proofledger {
+
+/// Measures the path from this producer's lane to the end of one stage: its delay without a queue, the time that
+/// transactions queue on it, and its rate while they do. Rates are in transactions a second.
+class StageMeter {
+ public:
+  using Seconds = std::chrono::duration<double>;
+
+  struct Sample {
+    /// Transactions that ever entered this producer's lane, and those of them that have not passed the stage.
+    uint64_t appended_count = 0;
+    uint64_t pending_count = 0;
+    /// Transactions of all lanes that ever passed it.
+    uint64_t completed_count = 0;
+    /// True if the lane has used all its credits.
+    bool is_limited = false;
+    Seconds block_interval{};
+    /// The queue time that the stage may have. Half of it counts as a queue.
+    Seconds queue_time_target{};
+    /// A longer queue time starts a saturation.
+    Seconds saturating_queue_time{};
+    /// Stands for the base delay until a transaction has passed.
+    Seconds initial_base_delay{};
+  };
+
+  void add_sample(TimePoint now, const Sample& sample);
+
+  /// Returns the base delay plus the target for the queue time.
+  Seconds get_target_delay() const { return target_delay_; }
+  Seconds get_queue_time() const { return queue_time_; }
+  /// A rate is the capacity only during a saturation. Otherwise a step from idle would meet a slow start.
+  std::optional<double> find_capacity() const;
+  /// Returns true if a saturation lasts only because the lane is still limited.
+  bool has_drained(TimePoint now) const { return now - last_queue_time_ > 2 * target_delay_; }
+  /// Returns the rate before the current queue began.
+  double measure_earlier_rate(TimePoint now) const;
+  /// Returns true if the current queue has shown that a delay before it was a queue too.
+  bool has_reverted_base_delay(TimePoint now) const { return now - revert_time_ < get_history_length(); }
+
+ private:
+  /// Unlike TimePoint, it can be infinitely early.
+  using Time = std::chrono::time_point<TimePoint::clock, Seconds>;
+  static constexpr Time distant_past{Seconds(-std::numeric_limits<double>::infinity())};
+
+  struct Step {
+    Time time;
+    /// The total after the step.
+    uint64_t count = 0;
+  };
+
+  struct Saturation {
+    /// When the first late transaction would have passed without a queue.
+    Time start_time;
+    double capacity = 0;
+  };
+
+  /// A period in which all transactions are late by about the same time.
+  struct Plateau {
+    Seconds first_delay;
+    Seconds delay_min;
+    /// Until then, a queue can explain the delay.
+    Time explained_time;
+    double rate_max = 0;
+  };
+
+  /// A queue before the rate exceeds `confirming_rate` reverts it.
+  struct BaseDelayRaise {
+    Seconds previous_base_delay;
+    double confirming_rate = 0;
+  };
+
+  Seconds get_history_length() const;
+  double measure_rate(Time start_time, Time end_time) const;
+  /// Returns the delay of the newest transaction that has passed since the last sample.
+  std::optional<Seconds> remove_passed_arrivals(Time now, uint64_t pending_count);
+  void record_queue(Time now, Seconds queue_time, bool starts_saturation);
+  void update_capacity(Time now, Seconds queue_time_min);
+  void update_base_delay(Time now, Seconds delay, Seconds queue_time_min);
+
+  /// Of this lane, from the oldest that has not passed the stage.
+  std::deque<Step> arrivals_;
+  /// Of all lanes, from the last one before the history.
+  std::deque<Step> completions_{Step{distant_past}};
+  uint64_t appended_count_ = 0;
+  uint64_t passed_count_ = 0;
+  std::optional<Seconds> base_delay_;
+  Seconds target_delay_{};
+  Seconds queue_time_{};
+  Time last_queue_time_ = distant_past;
+  Time last_limit_time_ = distant_past;
+  Time revert_time_ = distant_past;
+  std::optional<Saturation> saturation_;
+  std::optional<Plateau> plateau_;
+  std::optional<BaseDelayRaise> unconfirmed_raise_;
+};
+
+}  // namespace proofledger
