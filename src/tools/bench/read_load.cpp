@@ -18,7 +18,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t reads_per_second_per_thread = 7'000;
 /// The connections suffice for responses that take this long.
-constexpr Duration expected_latency_max = 50ms;
+constexpr Duration expected_latency_max = 100ms;
 constexpr size_t thread_connection_count_min = 16;
 constexpr Duration tick_interval = 1ms;
 constexpr Duration reconnect_delay = 100ms;
