@@ -52,3 +52,20 @@ certificate's JSON. With `known_height` the body shrinks from 3,461 to 2,285 byt
 ## Statements
 
 40% of a page was the binary search of every buffered block of the index. Each now has a Bloom filter of its accounts. What remains is the chunk of 64 transactions that is read, decoded and hashed for each entry.
+
+## Measured on real processes
+
+Single runs of `bench --read-rate` over HTTPS against one producer of four, with 1 or 2 million wallets and 10,000 transfers a second. The generator and other work shared the 32 cores, at a load average near 30.
+So these show where the time goes, and are no capacity. Every response was verified.
+
+| State | Load | Result |
+|---|---|---|
+| New tree and request path, 2 HTTP threads | 20,000 balances a second | All served, p99 13 ms |
+| The same | 80,000 | 38,900 a second. Each read took 47 µs on the HTTP threads, half of it in the kernel, 12 on reader threads and at most 12 on the protocol thread. |
+| 4 HTTP threads | 80,000 | 49,900 a second, with the HTTP threads half idle. The generator took about 80 µs a read, and probably limited it. |
+| 2 query threads | 20,000 statuses | 6,800 a second; the rest got 429 |
+| 4 query threads | The same | 9,700 a second |
+| No Bloom filter, 2 query threads | 6,000 statement pages | All served, with 180 µs a page on the query threads, 72 of them in the searches |
+| With it, 4 query threads | 10,000 | 9,650 a second with p50 96 ms, and 56 refusals; 150 µs a page, 22 of them in the searches |
+
+About 70 µs a balance is just above the budget of 65, and two-thirds of it is HTTP. A status still takes a session, a queue slot and three hand-offs between threads, about 50 µs on the protocol thread. It needs the path that balances have.

@@ -104,7 +104,7 @@ std::vector<Hash> FinalizedTree::create_proof(const AccountStore& store, const I
   std::array<Hash, size_t{group_count} * group_size> nodes;
   std::array<uint32_t, group_count> widths{};
   for (uint32_t group = 1; group < group_count; ++group) {
-    const std::span<const Hash> level = levels_[group * group_depth].get_span();
+    const std::span<const Hash> level = levels_[size_t{group} * group_depth].get_span();
     const size_t first_index = (account_id >> ((group + 1) * group_depth)) * size_t{group_size};
     widths[group] = static_cast<uint32_t>(std::min<size_t>(group_size, level.size() - first_index));
     std::ranges::copy(level.subspan(first_index, widths[group]), &nodes[size_t{group} * group_size]);

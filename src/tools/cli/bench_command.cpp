@@ -97,7 +97,7 @@ Result<std::shared_ptr<ReadLoad>> attach_reads(const BenchOptions& options, cons
   auto opened = ReadLoad::open(context.get_first_client().get_chain(), context.http_targets, read_options,
                                context.wallet_count, load.seed);
   PROOFLEDGER_RETURN_IF_ERROR(opened);
-  const std::shared_ptr<ReadLoad> reads = std::move(*opened);
+  std::shared_ptr<ReadLoad> reads = std::move(*opened);
   context.on_progress = [reads, duration = Duration(load.second_count * 1s)](const BenchProgress& progress) {
     if (progress.sent_count > 0) reads->start_reads(std::max<Duration>(duration - (progress.elapsed / 1s * 1s), 1s));
     print_progress(progress);
