@@ -1,5 +1,7 @@
 # The id store: a trie with buffered pages
 
+> Later: [faster hashing and reads](id-store-speed.md), and [failing pages and limits](id-store-faults.md).
+
 ## Problem
 
 Payment ids are kept for ever, and are under the state root. A holder needs them beyond its memory, after a crash, across rollbacks, and with
