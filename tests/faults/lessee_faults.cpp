@@ -20,7 +20,9 @@ void invent_state(SegmentWitness& witness) {
     Currency& currency = witness.registry->currencies.front();
     ++currency.supply;
     witness.registry->sequence = std::max<uint64_t>(witness.registry->sequence, 1);
-    witness.registry->roles = {{Role::issuer, witness.transactions.front().sender, currency.code}};
+    const AccountId issuer =
+        witness.transactions.empty() ? witness.account_ids.front() : witness.transactions.front().sender;
+    witness.registry->roles = {{Role::issuer, issuer, currency.code}};
     witness.registry_hash = hash_registry(*witness.registry);
   }
   if (witness.data_frontier.leaf_count != 0) return;

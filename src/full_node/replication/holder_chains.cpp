@@ -39,8 +39,8 @@ std::optional<Height> HolderChains::find_released_height(uint32_t index) const {
 }
 
 std::optional<Height> HolderChains::find_released_height() const {
-  std::vector<std::optional<Height>> heights;
-  for (uint32_t index = 0; index < context_.peers.get_count(); ++index) heights.push_back(find_released_height(index));
+  std::vector<std::optional<Height>> heights(context_.peers.get_count());
+  for (uint32_t index = 0; index < heights.size(); ++index) heights[index] = find_released_height(index);
   std::ranges::sort(heights, std::greater());
   return heights[get_faulty_count_max()];
 }

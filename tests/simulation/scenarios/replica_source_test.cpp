@@ -42,7 +42,7 @@ class ReplicaSourceTest : public ReplicaTest {
   }
 
   template <typename Message>
-  void edit_liars_messages(std::function<void(Message&)> edit) {
+  void edit_liars_messages(const std::function<void(Message&)>& edit) {
     faults.edit_response = [edit](uint32_t holder_index, Channel channel, Bytes& bytes) {
       if (holder_index != liar_index || channel != Channel::replication) return true;
       if (auto message = decode_alternative<ReplicationMessage, Message>(bytes)) {

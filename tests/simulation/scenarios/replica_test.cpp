@@ -99,7 +99,7 @@ TEST_F(ReplicaTest, ReadsAndPaymentsContinueWithoutAnyOneHolder) {
       client.submit_transfer();
       cluster.run_for(5ms);
     }
-    wait_for_receipts(8 * (index + 1), 5s);
+    wait_for_receipts(size_t{8} * (index + 1), 5s);
     expect_current_read();
     index % 2 == 0 ? get_holder(index).start_if_stopped() : get_holder(index).host.resume();
     cluster.wait_until_ready();
