@@ -1,6 +1,6 @@
 # Vote hubs
 
-> Later: [Full-size runs](../../measurements/full-size-runs.md) has the reference deployment.
+> Later: [Aggregators](aggregators.md) replaced the hubs. [Full-size runs](../../measurements/full-size-runs.md) has the reference deployment.
 
 ## Problem
 
