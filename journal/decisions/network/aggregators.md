@@ -25,7 +25,7 @@ So the aggregators by themselves gain 267 and 659 ms on seed 1, of which hubs an
 | At random | 767, 403 | 1,579, 920 |
 | All in the leader's site | 696, 423 | 1,587, 924 |
 
-When all aggregators lose power at once, the slowest regional transfer takes 1,101 ms.
+When all aggregators lose power at once, the slowest transfer takes 1,101 ms regionally, and 1,811 ms globally.
 
 `fan_out_benchmark` has 4,000 validators and counts packet headers. Its validators are equally far from all sites.
 
