@@ -86,8 +86,9 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   NodeStatus get_status() const override {
     const std::optional<Height> recovery_height = follower_.get_recovery_height();
-    NodeStatus status{.is_ready =
-                          recovery_height && follower_.get_headers().get_final_header().height >= *recovery_height};
+    // The confirmed height is at most the final one. An earlier process may have shown any height up to
+    // recovery_height.
+    NodeStatus status{.is_ready = recovery_height && confirmed_height_.get_height() >= *recovery_height};
     if (context_.settings.header_retention_count == 0 && follower_.get_header_repairer().has_damage()) {
       status.is_restoring_history = std::exchange(status.is_ready, false);
     }
