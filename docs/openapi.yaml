@@ -1236,7 +1236,7 @@ components:
         operation: {$ref: "#/components/schemas/Operation"}
     BatchResponse:
       description: |
-        Rows of one block share a proof.
+        Rows of one block share a proof. A node that is not ready refuses every row, and has the `finalized_height` 0.
       type: object
       required: [finalized_height, results, proofs]
       additionalProperties: false

@@ -1,5 +1,6 @@
 """Replicas on real processes: clients that know no producer, credentials, faults and a restore that loses blocks."""
 
+import json
 import re
 import shutil
 import signal
@@ -78,12 +79,17 @@ class ReplicaTest(ClusterTestCase):
 
     def test_replica_without_a_quorum_of_holders_refuses(self):
         cluster = self.cluster
+        self.assert_payment_applies(cluster, receipt=self.get_path("receipt.json"))
+        transaction = json.loads(self.get_path("receipt.json").read_text())["transaction"]
         for name in ["producer-0", "producer-1"]:
             cluster.send_signal(name, signal.SIGSTOP)
         try:
             status_code, problem = fetch_account(cluster, "replica-0", 1)
             self.assertEqual((status_code, problem["code"]), (503, "not_ready"))
             wait_until("the replica is not serving", lambda: not cluster.fetch_node_status("replica-0")["serving"])
+            batch = json.dumps({"transactions": [transaction]})
+            result = send_http_request(cluster.get_node("replica-0")["url"] + "/v1/transactions/batch", batch)[1]
+            self.assertEqual((result["finalized_height"], result["results"][0]["code"]), (0, "not_ready"))
         finally:
             for name in ["producer-0", "producer-1"]:
                 cluster.send_signal(name, signal.SIGCONT)

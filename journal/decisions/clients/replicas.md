@@ -40,6 +40,9 @@ holder that has, on its current link, released the replica's last header as of t
 
 A producer that is cut off still serves receipts. A replica does not, because it cannot tell a partition from a restore.
 
+The history checker found one more leak: a batch that a restarted replica refused as `not_ready` still named its `finalized_height`, which was that of
+lost blocks. A node that is not ready now gives 0 there.
+
 ## Submissions
 
 A plain proxy would have to split the holder's multiproofs by client. The replica instead admits transactions itself and makes receipts from its own

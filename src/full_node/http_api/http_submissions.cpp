@@ -118,10 +118,12 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
 
   void finish() {
     if (std::exchange(is_reconciled_, true)) return;
-    const Height height = exchange_.get_service().get_executor().get_finalized_height();
+    const StatusAnswer heights = exchange_.get_service().get_heights();
+    // The state of a replica that is not ready may have blocks that a restore has lost.
+    const Height height = was_ready_ || heights.is_ready ? heights.finalized_height : 0;
     rows_.reconcile_rows(make_state_lookup(), height);
     // During the load of a snapshot, the executor has its height but no accounts.
-    if (!exchange_.get_service().get_heights().is_ready) rows_.refuse_rows(0, RefusalReason::not_ready);
+    if (!heights.is_ready) rows_.refuse_rows(0, RefusalReason::not_ready);
     const auto self = shared_from_this();
     if (!rows_.has_attempts()) return respond([self, height] { return self->rows_.take_result(height); });
     exchange_.run_on_worker(
@@ -152,6 +154,8 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   HttpExchange& exchange_;
   SubmitOptions options_;
   SubmittedRows rows_;
+  /// At the start of the request.
+  const bool was_ready_ = exchange_.get_service().get_heights().is_ready;
   size_t sent_count_ = 0;
   /// The rows that were refused as overloaded, and are sent again until the timeout.
   std::deque<Refusal> deferred_;
