@@ -67,6 +67,20 @@ TEST_F(HttpApiTest, StreamContinuesPastAPageOfEmptyBlocks) {
   EXPECT_TRUE(take_body(200).at("outcomes").as_array().empty());
 }
 
+TEST_F(HttpApiTest, InvalidSignatureRefusesOnlyItsRequestAmongConcurrentOnes) {
+  std::vector<Transaction> transfers = make_transfers(0, 100);
+  transfers[37].signature.bytes[0] ^= 1U;
+  for (const Transaction& transfer : transfers) {
+    handler({"POST", "/v1/transactions", {}, json::serialize(to_json(transfer))},
+            [this](HttpResponse response) { responses.push_back(std::move(response)); });
+  }
+  run_for();
+  ASSERT_EQ(responses.size(), 1);
+  EXPECT_THAT(responses[0].body, testing::AllOf(testing::HasSubstr("invalid_signature"), testing::HasSubstr("37")));
+  transfers.erase(transfers.begin() + 37);
+  EXPECT_THAT(lane, testing::UnorderedElementsAreArray(transfers));
+}
+
 TEST_F(HttpApiTest, StreamRefusesTheCursorOfAnotherChain) {
   commit_block({make_transfer()});
   run_for(10s);

@@ -15,6 +15,8 @@ constexpr size_t queue_capacity_per_thread = 8192;
 /// Enough to keep the threads busy while the protocol thread executes a block, and few enough that a new client waits
 /// at most 20 ms for its turn.
 constexpr size_t running_batches_per_thread = 4;
+/// Batches of single transactions share jobs, so more of them run.
+constexpr size_t running_items_per_thread = 32;
 constexpr size_t batch_size_divisor_max = 8;
 constexpr size_t duplicate_batch_size = 64;
 /// Duplicates keep at most one of this many threads busy.
@@ -62,6 +64,7 @@ Admission::Admission(const ClientService::Dependencies& dependencies, ClientSess
           dependencies.runtime.scheduler.create_job_queue("verify", dependencies.settings.verifier_thread_count)),
       queue_({.capacity = queue_capacity_per_thread * dependencies.settings.verifier_thread_count,
               .running_batch_count_max = running_batches_per_thread * dependencies.settings.verifier_thread_count,
+              .running_item_count_min = running_items_per_thread * dependencies.settings.verifier_thread_count,
               .parallelism = dependencies.settings.verifier_thread_count,
               .batch_size_min = dependencies.settings.verifier_batch_size / batch_size_divisor_max,
               .batch_size_max = dependencies.settings.verifier_batch_size},
@@ -264,27 +267,47 @@ size_t Admission::get_lane_share(NodeId client) const {
 
 void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates) {
   signature_check_count_ += candidates.size();
-  size_t weight = 0;
-  for (const Candidate& candidate : candidates) weight += candidate.get_weight();
+  // Each HTTP request has a session of its own, and one signature costs as much as a full vector of them.
+  const bool is_single = candidates.size() == 1 && candidates.front().get_weight() == 1 && sessions_.is_open(client) &&
+                         sessions_.is_local(client);
+  if (is_single && single_batches_.empty()) {
+    dependencies_.runtime.scheduler.schedule({}, [this] { submit_verification(std::exchange(single_batches_, {})); });
+  }
+  std::vector<ClientBatch> own_batches;
+  (is_single ? single_batches_ : own_batches).push_back({&queue, client, {std::move(candidates)}});
+  if (!is_single) submit_verification(std::move(own_batches));
+}
+
+void Admission::submit_verification(std::vector<ClientBatch> batches) {
   auto work = [&chain = dependencies_.chain, store = dependencies_.host.get_id_store(),
-               candidates = std::move(candidates)]() mutable {
-    std::vector<Transaction> transactions(candidates.size());
-    std::ranges::transform(candidates, transactions.begin(), &Candidate::transaction);
-    VerifiedBatch batch{std::move(candidates), check_without_state(transactions, chain.chain_id)};
+               batches = std::move(batches)]() mutable {
+    std::vector<Transaction> transactions;
+    transactions.reserve(std::max(batches.size(), batches.front().batch.candidates.size()));
+    for (const ClientBatch& entry : batches) {
+      std::ranges::transform(entry.batch.candidates, std::back_inserter(transactions), &Candidate::transaction);
+    }
+    const auto reasons = check_without_state(transactions, chain.chain_id);
     std::vector<AccountSlot> slots;
     for (size_t index = 0; store->has_pages() && index < transactions.size(); ++index) {
-      if (!batch.refusal_reasons[index])
-        std::ranges::copy(list_id_slots({&transactions[index], 1}), std::back_inserter(slots));
+      if (!reasons[index]) std::ranges::copy(list_id_slots({&transactions[index], 1}), std::back_inserter(slots));
     }
     store->prefetch_pages(slots);
-    return batch;
-  };
-  run_job(job_queue_, std::move(work), [this, &queue, client, weight](const VerifiedBatch& batch) {
-    queue.finish_batch(client, weight);
-    for (size_t index = 0; index < batch.candidates.size(); ++index) {
-      if (!batch.refusal_reasons[index]) verified_hashes_.insert_hash(batch.candidates[index].hash);
+    for (auto begin = reasons.begin(); ClientBatch& entry : batches) {
+      const auto end = begin + std::ssize(entry.batch.candidates);
+      entry.batch.refusal_reasons.assign(std::exchange(begin, end), end);
     }
-    order_batch(client, batch, dependencies_.host.get_lane_capacity());
+    return std::move(batches);
+  };
+  run_job(job_queue_, std::move(work), [this](const std::vector<ClientBatch>& verified) {
+    for (const auto& [queue, client, batch] : verified) {
+      size_t weight = 0;
+      for (const Candidate& candidate : batch.candidates) weight += candidate.get_weight();
+      queue->finish_batch(client, weight);
+      for (size_t index = 0; index < batch.candidates.size(); ++index) {
+        if (!batch.refusal_reasons[index]) verified_hashes_.insert_hash(batch.candidates[index].hash);
+      }
+      order_batch(client, batch, dependencies_.host.get_lane_capacity());
+    }
   });
 }
 

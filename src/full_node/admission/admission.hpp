@@ -76,7 +76,14 @@ class Admission {
                          VerifiedBatch& verified);
   /// If the refusal depends on a current state, confirms the state first and checks the candidate again.
   void refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason);
+  struct ClientBatch {
+    FairQueue<Candidate>* queue = nullptr;
+    NodeId client;
+    VerifiedBatch batch;
+  };
   void verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates);
+  /// Verifies all in one job, and then orders each.
+  void submit_verification(std::vector<ClientBatch> batches);
   /// Appends at most `lane_capacity` transactions.
   void order_batch(NodeId client, const VerifiedBatch& batch, size_t lane_capacity);
   /// Returns true if the next block would execute the candidate. Otherwise it answers the client.
@@ -92,6 +99,8 @@ class Admission {
   ClientSessions& sessions_;
   ReceiptDelivery& delivery_;
   JobQueue& job_queue_;
+  /// Those that the current event has started.
+  std::vector<ClientBatch> single_batches_;
   FairQueue<Candidate> queue_;
   /// Transactions with a used key that are not in verified_hashes_. They take no capacity from new ones.
   FairQueue<Candidate> duplicate_queue_;

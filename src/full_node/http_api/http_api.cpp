@@ -4,6 +4,7 @@
 
 #include "access/http_authentication.hpp"
 #include "http_api/account_endpoint.hpp"
+#include "http_api/grouping_job_queue.hpp"
 #include "http_api/http_queries.hpp"
 #include "http_api/http_responses.hpp"
 #include "http_api/http_submissions.hpp"
@@ -19,6 +20,8 @@ constexpr size_t request_base_size = size_t{16} << 10;
 /// Holds one transaction of any kind.
 constexpr size_t single_body_size_max = size_t{1} << 20;
 constexpr unsigned bulk_thread_count = 2;
+constexpr unsigned submission_thread_count = 3;
+constexpr Duration submission_group_delay = 1ms;
 
 /// Each kind has its own workers, so that polls cannot delay submissions, and pages cannot delay single look-ups.
 enum class RouteKind : uint8_t { submission, batch, lookup, bulk_read, subscription };
@@ -114,11 +117,14 @@ class ClientApi {
   ClientApi(Scheduler& scheduler, ClientService& service)
       : scheduler_(scheduler),
         service_(service),
-        workers_{HttpWorkers{scheduler.create_job_queue("http-submit", 1)},
+        submission_queue_(std::make_shared<GroupingJobQueue>(
+            scheduler, scheduler.create_job_queue("http-submit", submission_thread_count), submission_group_delay)),
+        event_queue_(std::make_shared<GroupingJobQueue>(
+            scheduler, scheduler.create_job_queue("http-events", bulk_thread_count), 0s)),
+        workers_{HttpWorkers{*submission_queue_},
                  HttpWorkers{scheduler.create_job_queue("http-batch", bulk_thread_count)},
                  HttpWorkers{scheduler.create_job_queue("http-lookup", 1)},
-                 HttpWorkers{scheduler.create_job_queue("http-bulk", bulk_thread_count)},
-                 HttpWorkers{scheduler.create_job_queue("http-events", bulk_thread_count)}},
+                 HttpWorkers{scheduler.create_job_queue("http-bulk", bulk_thread_count)}, HttpWorkers{*event_queue_}},
         routes_(list_routes(std::make_shared<SubscriptionHub>(scheduler, service))) {
     for (const Route& route : routes_) patterns_.push_back(split_path(route.pattern));
   }
@@ -171,6 +177,8 @@ class ClientApi {
   Scheduler& scheduler_;
   ClientService& service_;
   std::shared_ptr<AccountEndpoint> accounts_ = std::make_shared<AccountEndpoint>(scheduler_, service_);
+  std::shared_ptr<JobQueue> submission_queue_;
+  std::shared_ptr<JobQueue> event_queue_;
   /// By RouteKind.
   std::array<HttpWorkers, 5> workers_;
   std::vector<Route> routes_;
