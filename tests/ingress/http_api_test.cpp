@@ -76,7 +76,8 @@ TEST_F(HttpApiTest, InvalidSignatureRefusesOnlyItsRequestAmongConcurrentOnes) {
   }
   run_for();
   ASSERT_EQ(responses.size(), 1);
-  EXPECT_THAT(responses[0].body, testing::AllOf(testing::HasSubstr("invalid_signature"), testing::HasSubstr("37")));
+  EXPECT_THAT(responses[0].body,
+              testing::AllOf(testing::HasSubstr("signature_invalid"), testing::HasSubstr("nonce 37 ")));
   transfers.erase(transfers.begin() + 37);
   EXPECT_THAT(lane, testing::UnorderedElementsAreArray(transfers));
 }

@@ -68,16 +68,31 @@ class HttpSubscriptionTest : public HttpApiTest {
   }
 
   /// Returns the header of a new token.
-  std::map<std::string, std::string> issue_token(std::vector<AccountRange> ranges) {
+  std::map<std::string, std::string> issue_token(std::vector<AccountRange> ranges,
+                                                 std::optional<RegistrarScope> registrar = {}) {
     const std::string token = generate_token(get_native_random_source());
     const TokenDigest digest = digest_token(token).value();
-    records.push_back({"test", digest.secret_hash, {.token_id = digest.id, .accounts = std::move(ranges)}});
+    records.push_back(
+        {"test", digest.secret_hash, {.token_id = digest.id, .accounts = std::move(ranges), .registrar = registrar}});
     policy = AccessPolicy(records, true);
     return {{"authorization", "Bearer " + token}};
   }
 
   Transaction make_next_transfer(AccountId sender, AccountId recipient) {
     return make_transfer({.sender = sender, .recipient = recipient, .nonce = next_nonces[sender]++});
+  }
+
+  /// Wallet 0 is the registrar. Returns the id of the new wallet.
+  AccountId open_wallet() {
+    Transaction opening = make_next_transfer(0, 1);
+    opening.operation = OpenAccount{accounts[1].key, accounts[0].currency};
+    commit_block({sign_format_2(opening)});
+    return ledger.executor->get_account_count() - 1;
+  }
+
+  unsigned get_account_status(const std::map<std::string, std::string>& token, AccountId account_id) {
+    send({"GET", fmt::format("/v1/accounts/{}/statement", account_id), {}, "", token});
+    return std::exchange(responses, {}).at(0).status;
   }
 
   json::array read_history(QueryParameters parameters) {
@@ -226,6 +241,53 @@ TEST_F(HttpSubscriptionTest, ThousandsSubscribeAtOnceButFewToTheSameAccounts) {
   run_for(5s);
   EXPECT_EQ(std::ranges::count(subscribers, 200, &Subscriber::status), 3064);
   EXPECT_EQ(std::ranges::count(subscribers, 429, &Subscriber::status), 6);
+}
+
+TEST_F(HttpSubscriptionTest, TokenOfARegistrarCoversExactlyTheWalletsThatItOpens) {
+  const AccountId old_wallet = open_wallet();
+  const auto token = issue_token({{0, 0}}, RegistrarScope{0});
+  const auto late_token = issue_token({{0, 0}}, RegistrarScope{0, 2});
+  const auto other_token = issue_token({{1, 1}}, RegistrarScope{1});
+  // Until it has read the history, the node neither serves a part of the scope nor calls a wallet forbidden.
+  EXPECT_EQ(get_account_status(token, old_wallet), 503);
+  run_for(1s);
+  const Subscriber& live = subscribe({{"from_height", "1"}}, token);
+  EXPECT_EQ(get_account_status(token, old_wallet + 1), 503);
+  const AccountId new_wallet = open_wallet();
+  commit_block({make_next_transfer(2, new_wallet), make_next_transfer(2, 3), make_next_transfer(2, old_wallet)});
+  const Subscriber& resumed = subscribe({{"from_height", "1"}}, token);
+  const Subscriber& other = subscribe({{"from_height", "1"}}, other_token);
+  run_for();
+  EXPECT_THAT(live.outcomes, SizeIs(4));
+  EXPECT_EQ(live.outcomes, resumed.outcomes);
+  EXPECT_THAT(other.outcomes, IsEmpty());
+  EXPECT_EQ(get_account_status(token, old_wallet), 200);
+  EXPECT_EQ(get_account_status(token, new_wallet), 200);
+  EXPECT_EQ(get_account_status(token, 3), 403);
+  EXPECT_EQ(get_account_status(late_token, old_wallet), 403);
+  EXPECT_EQ(get_account_status(late_token, new_wallet), 200);
+  EXPECT_EQ(get_account_status(other_token, new_wallet), 403);
+}
+
+TEST_F(HttpSubscriptionTest, RestartedNodeKnowsTheWalletsOfARegistrarWithoutTheirBlocks) {
+  const AccountId wallet = open_wallet();
+  const auto token = issue_token({{0, 0}}, RegistrarScope{0});
+  run_for(1s);
+  const auto restart_without_blocks = [&] {
+    block_store.is_corrupt = true;
+    restart_service();
+    handler = create_client_api_handler(*scheduler, *service);
+    service->set_access_policy_source([this]() -> const AccessPolicy& { return policy; });
+    run_for(1s);
+    send({"GET", fmt::format("/v1/accounts/{}", wallet), {}, "", token});
+    return std::exchange(responses, {}).at(0).status;
+  };
+  EXPECT_EQ(restart_without_blocks(), 503);
+  block_store.is_corrupt = false;
+  run_for(1s);
+  service->flush_index([] {});
+  run_for();
+  EXPECT_EQ(restart_without_blocks(), 200);
 }
 
 TEST_F(HttpSubscriptionTest, LongPollQueriesOnlyAfterABlockWithItsAccount) {

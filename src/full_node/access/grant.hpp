@@ -21,19 +21,21 @@ struct AccountRange {
   auto operator<=>(const AccountRange&) const = default;
 };
 
-/// Ascending, and neither overlapping nor adjacent.
-using AccountRangesPtr = std::shared_ptr<const std::vector<AccountRange>>;
+/// The accounts that a registrar opens from a block on.
+struct RegistrarScope {
+  AccountId account_id = 0;
+  /// At least 1.
+  uint64_t first_height = 1;
+
+  auto operator<=>(const RegistrarScope&) const = default;
+};
+
+class OpenedAccounts;
 
 /// `ranges` are ascending.
 inline bool contains_account(std::span<const AccountRange> ranges, AccountId account_id) {
   const auto range = std::ranges::lower_bound(ranges, account_id, {}, &AccountRange::last);
   return range != ranges.end() && range->first <= account_id;
-}
-
-inline uint64_t count_accounts(std::span<const AccountRange> ranges) {
-  uint64_t count = 0;
-  for (const AccountRange& range : ranges) count += uint64_t{range.last} - range.first + 1;
-  return count;
 }
 
 /// What an authenticated client may do; see docs/operate/access-control.md.
@@ -48,16 +50,25 @@ struct AccessGrant {
   std::optional<uint32_t> queries_per_second;
   /// Milliseconds since the Unix epoch.
   std::optional<uint64_t> expiry_time_ms;
+  std::optional<RegistrarScope> registrar;
+  /// Those of `registrar`. The node that authenticates the token sets it.
+  std::shared_ptr<const OpenedAccounts> opened_accounts;
 
   bool operator==(const AccessGrant&) const = default;
 
-  bool can_read_account(AccountId account_id) const { return contains_account(accounts, account_id); }
+  bool can_read_account(AccountId account_id) const;
+  /// Returns the accounts in ranges that may overlap, or nothing if there are more than `count_max`.
+  std::optional<std::vector<AccountRange>> list_accounts(size_t count_max) const;
   bool can_read_all() const { return accounts.size() == 1 && accounts.front() == AccountRange(); }
   /// Implies can_read_account(), because a submission is answered with the receipt of its nonce.
   bool can_submit_for(AccountId sender) const { return !is_read_only && can_read_account(sender); }
 };
 
 using GrantPtr = std::shared_ptr<const AccessGrant>;
+
+inline GrantPtr make_account_grant(AccountId account_id) {
+  return std::make_shared<const AccessGrant>(AccessGrant{.accounts = {{account_id, account_id}}});
+}
 
 /// Returns the grant for all accounts that an anonymous client of a development cluster has.
 inline GrantPtr get_anonymous_grant() {

@@ -45,6 +45,14 @@ Result<GrantPtr> AccessPolicy::authenticate_anonymous_client() const {
   return make_error("unauthenticated", "this producer requires an API token, and the client sent none");
 }
 
+std::vector<RegistrarScope> AccessPolicy::list_registrar_scopes() const {
+  std::vector<RegistrarScope> scopes;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.grant->registrar) scopes.push_back(*entry.grant->registrar);
+  }
+  return scopes;
+}
+
 AccessPolicy::Revision AccessPolicy::get_revision(uint64_t wall_time_ms) const {
   return {identity_, std::ranges::upper_bound(expiry_times_ms_, wall_time_ms) - expiry_times_ms_.begin()};
 }
@@ -53,7 +61,10 @@ bool AccessPolicy::is_current(const AccessGrant& grant, uint64_t wall_time_ms) c
   if (!grant.token_id) return allows_anonymous_clients_;
   const auto entry = entries_.find(*grant.token_id);
   if (entry == entries_.end() || is_expired(grant, wall_time_ms)) return false;
-  return entry->second.grant.get() == &grant || *entry->second.grant == grant;
+  if (entry->second.grant.get() == &grant) return true;
+  AccessGrant issued_grant = grant;
+  issued_grant.opened_accounts.reset();
+  return *entry->second.grant == issued_grant;
 }
 
 }  // namespace proofledger

@@ -31,6 +31,7 @@ class AccessPolicy {
   Result<GrantPtr> authenticate_anonymous_client() const;
   /// Returns false if the token of `grant` has since been revoked or changed, or has expired.
   bool is_current(const AccessGrant& grant, uint64_t wall_time_ms) const;
+  std::vector<RegistrarScope> list_registrar_scopes() const;
   /// is_current() gives the same results while this stays the same.
   Revision get_revision(uint64_t wall_time_ms) const;
 

@@ -1,7 +1,6 @@
 #include "access/token_registry.hpp"
 
-#include <sys/stat.h>
-
+#include <boost/json/serialize.hpp>
 #include <set>
 
 #include "chain/json_codec.hpp"
@@ -9,80 +8,61 @@
 
 namespace proofledger {
 
-struct TokenRegistry {
-  std::vector<TokenRecord> tokens;
+/// The stored fields of an AccessGrant.
+struct GrantJson {
+  std::optional<TokenId> token_id;
+  std::vector<AccountRange> accounts;
+  bool is_read_only = false;
+  std::optional<uint32_t> submissions_per_second;
+  std::optional<uint32_t> queries_per_second;
+  std::optional<uint64_t> expiry_time_ms;
+  std::optional<RegistrarScope> registrar;
 };
 
 BOOST_DESCRIBE_STRUCT(AccountRange, (), (first, last))
-BOOST_DESCRIBE_STRUCT(AccessGrant, (),
-                      (token_id, accounts, is_read_only, submissions_per_second, queries_per_second, expiry_time_ms))
+BOOST_DESCRIBE_STRUCT(RegistrarScope, (), (account_id, first_height))
+BOOST_DESCRIBE_STRUCT(GrantJson, (),
+                      (token_id, accounts, is_read_only, submissions_per_second, queries_per_second, expiry_time_ms,
+                       registrar))
 BOOST_DESCRIBE_STRUCT(TokenRecord, (), (name, secret_hash, grant))
-BOOST_DESCRIBE_STRUCT(TokenRegistry, (), (tokens))
+BOOST_DESCRIBE_STRUCT(RegistrySeal, (), (authority_key, sequence, revoked_ids, signature))
+BOOST_DESCRIBE_STRUCT(TokenRegistry, (), (tokens, seal))
+
+template <>
+struct JsonCodec<AccessGrant> {
+  static boost::json::value write(const AccessGrant& grant) {
+    return write_json(GrantJson{grant.token_id, grant.accounts, grant.is_read_only, grant.submissions_per_second,
+                                grant.queries_per_second, grant.expiry_time_ms, grant.registrar});
+  }
+
+  static Status read(const boost::json::value& json, const std::string& path, AccessGrant& grant) {
+    return read_json<GrantJson>(json, path).map([&](GrantJson fields) {
+      grant = {
+          fields.token_id,           std::move(fields.accounts), fields.is_read_only, fields.submissions_per_second,
+          fields.queries_per_second, fields.expiry_time_ms,      fields.registrar};
+    });
+  }
+};
 
 namespace {
 
 constexpr uint32_t registry_format_version = 1;
 constexpr ErrorCode error_code = "token_registry_invalid";
-/// Shorter than the start of a process, so a token works as soon as the command that issued it has returned.
-constexpr Duration file_check_interval = 1ms;
-constexpr Duration load_retry_interval = 200ms;
+constexpr HashDomain registry_domain("proofledger token registry");
 
-/// The inode, the size and the change time. All zero for a missing file.
-using FileVersion = std::tuple<ino_t, off_t, time_t, long>;
-
-FileVersion read_file_version(const std::filesystem::path& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0) return {};
-  return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+Hash hash_registry(const SignedRegistry& registry) {
+  return hash_bytes(registry_domain, as_byte_span(registry.text));
 }
 
-class RegistryWatcher {
- public:
-  RegistryWatcher(const Runtime& runtime, std::filesystem::path path, bool allows_anonymous_clients,
-                  std::optional<AccessPolicy>& policy)
-      : runtime_(runtime),
-        path_(std::move(path)),
-        allows_anonymous_clients_(allows_anonymous_clients),
-        policy_(policy) {}
+Status verify_registry(const SignedRegistry& registry, const PublicKey& authority_key) {
+  if (verify_signature(authority_key, hash_registry(registry).bytes, registry.signature)) return {};
+  return make_error(error_code,
+                    "registry.seal.signature is not valid; only `proofledger token` can change a sealed registry");
+}
 
-  /// Fails only if there is no earlier policy to keep.
-  Status load_policy() {
-    const FileVersion previous_version = std::exchange(version_, read_file_version(path_));
-    const auto records = load_token_registry(path_);
-    if (records) {
-      policy_ = AccessPolicy(*records, allows_anonymous_clients_);
-      runtime_.logger.info("loaded {} API tokens; anonymous clients are {}", records->size(),
-                           allows_anonymous_clients_ ? "allowed on loopback" : "refused");
-      return {};
-    }
-    if (!policy_) return tl::unexpected(records.error());
-    if (!policy_->is_outdated() || version_ != previous_version) {
-      runtime_.logger.error("keeping the previous API tokens: {}", records.error().message);
-    }
-    policy_->mark_outdated();
-    retry_time_ = runtime_.scheduler.get_time() + load_retry_interval;
-    return {};
-  }
-
-  const AccessPolicy& operator()() {
-    const TimePoint now = runtime_.scheduler.get_time();
-    if (now < next_check_time_) return *policy_;
-    next_check_time_ = now + file_check_interval;
-    if (read_file_version(path_) != version_ || (policy_->is_outdated() && now >= retry_time_)) {
-      std::ignore = load_policy();
-    }
-    return *policy_;
-  }
-
- private:
-  Runtime runtime_;
-  std::filesystem::path path_;
-  bool allows_anonymous_clients_;
-  FileVersion version_;
-  TimePoint next_check_time_;
-  TimePoint retry_time_;
-  std::optional<AccessPolicy>& policy_;
-};
+std::vector<TokenRecord> take_tokens(TokenRegistry registry) {
+  return std::move(registry.tokens);
+}
 
 }  // namespace
 
@@ -102,7 +82,7 @@ Result<std::vector<AccountRange>> normalize_ranges(std::vector<AccountRange> ran
   return merged;
 }
 
-Result<std::vector<TokenRecord>> parse_token_registry(std::string_view text) {
+Result<TokenRegistry> parse_registry_document(std::string_view text) {
   auto registry = parse_versioned_json(registry_format_version, text).and_then([](const boost::json::value& json) {
     return read_json<TokenRegistry>(json, "registry");
   });
@@ -112,15 +92,21 @@ Result<std::vector<TokenRecord>> parse_token_registry(std::string_view text) {
     if (!record.grant.token_id || !ids.insert(*record.grant.token_id).second) {
       return make_error(error_code, "registry.tokens[{}].grant.token_id is missing or repeated", ids.size());
     }
+    if (record.grant.registrar && record.grant.registrar->first_height == 0) {
+      return make_error(error_code, "registry.tokens[{}].grant.registrar.first_height is 0, expected at least 1",
+                        ids.size() - 1);
+    }
     auto accounts = normalize_ranges(std::move(record.grant.accounts));
     PROOFLEDGER_RETURN_IF_ERROR(accounts);
     record.grant.accounts = std::move(*accounts);
   }
-  return std::move(registry->tokens);
+  if (registry->seal)
+    PROOFLEDGER_RETURN_IF_ERROR(verify_registry(make_signed_registry(*registry), registry->seal->authority_key));
+  return registry;
 }
 
-std::string format_token_registry(const std::vector<TokenRecord>& records) {
-  return format_versioned_json(registry_format_version, write_json(TokenRegistry{records}));
+std::string format_registry_document(const TokenRegistry& registry) {
+  return format_versioned_json(registry_format_version, write_json(registry));
 }
 
 boost::json::object describe_token(const TokenRecord& record) {
@@ -129,19 +115,61 @@ boost::json::object describe_token(const TokenRecord& record) {
   return description;
 }
 
-Result<std::vector<TokenRecord>> load_token_registry(const std::filesystem::path& path) {
+Result<TokenRegistry> load_registry_document(const std::filesystem::path& path) {
   std::error_code error;
-  if (!std::filesystem::exists(path, error) && !error) return std::vector<TokenRecord>();
-  return read_text_file(path).and_then(parse_token_registry).map_error([&](const Error& cause) {
+  if (!std::filesystem::exists(path, error) && !error) return TokenRegistry();
+  return read_text_file(path).and_then(parse_registry_document).map_error([&](const Error& cause) {
     return Error{error_code, fmt::format("token registry {}: {}", path.string(), cause.message)};
   });
 }
 
-Result<AccessPolicySource> watch_token_registry(const Runtime& runtime, const std::filesystem::path& path,
-                                                bool allows_anonymous_clients, std::optional<AccessPolicy>& policy) {
-  RegistryWatcher watcher(runtime, path, allows_anonymous_clients, policy);
-  PROOFLEDGER_RETURN_IF_ERROR(watcher.load_policy());
-  return AccessPolicySource(std::move(watcher));
+Result<std::vector<TokenRecord>> parse_token_registry(std::string_view text) {
+  return parse_registry_document(text).map(take_tokens);
+}
+
+std::string format_token_registry(const std::vector<TokenRecord>& records) {
+  return format_registry_document({records});
+}
+
+Result<std::vector<TokenRecord>> load_token_registry(const std::filesystem::path& path) {
+  return load_registry_document(path).map(take_tokens);
+}
+
+Status seal_registry(TokenRegistry& registry, const SigningKey& authority) {
+  RegistrySeal& seal = registry.seal ? *registry.seal : registry.seal.emplace();
+  seal.authority_key = authority.get_public_key();
+  ++seal.sequence;
+  std::ranges::sort(seal.revoked_ids);
+  const SignedRegistry signed_registry = make_signed_registry(registry);
+  if (signed_registry.text.size() > signed_registry_size_max) {
+    return make_error("registry_too_large", "the sealed registry would have {} bytes, expected at most {}",
+                      signed_registry.text.size(), signed_registry_size_max);
+  }
+  seal.signature = authority.sign(hash_registry(signed_registry).bytes);
+  return {};
+}
+
+SignedRegistry make_signed_registry(const TokenRegistry& registry) {
+  TokenRegistry unsigned_registry = registry;
+  const Signature signature = std::exchange(unsigned_registry.seal.value().signature, {});
+  return {boost::json::serialize(write_json(unsigned_registry)), signature};
+}
+
+Result<TokenRegistry> open_signed_registry(const SignedRegistry& signed_registry, const PublicKey& authority_key) {
+  PROOFLEDGER_RETURN_IF_ERROR(verify_registry(signed_registry, authority_key));
+  auto registry = parse_json(signed_registry.text).and_then([](const boost::json::value& json) {
+    return read_json<TokenRegistry>(json, "registry");
+  });
+  PROOFLEDGER_RETURN_IF_ERROR(registry);
+  if (!registry->seal) return make_error(error_code, "registry.seal is missing");
+  registry->seal->signature = signed_registry.signature;
+  // What the node uses must load from its stored copy too.
+  return parse_registry_document(format_registry_document(*registry));
+}
+
+bool supersedes(const RegistrySeal& next, const RegistrySeal& current) {
+  return next.authority_key == current.authority_key && next.sequence > current.sequence &&
+         std::ranges::includes(next.revoked_ids, current.revoked_ids);
 }
 
 }  // namespace proofledger

@@ -106,9 +106,8 @@ std::optional<HttpResponse> find_page_problem(const CursorChain& chain, const St
   return error ? std::optional(make_cursor_error_response(*error)) : std::nullopt;
 }
 
-AccountRangesPtr select_accounts(const GrantPtr& grant, std::optional<AccountId> account_id) {
-  if (!account_id) return {grant, &grant->accounts};
-  return std::make_shared<const std::vector<AccountRange>>(1, AccountRange{*account_id, *account_id});
+GrantPtr select_accounts(const GrantPtr& grant, std::optional<AccountId> account_id) {
+  return account_id ? make_account_grant(*account_id) : grant;
 }
 
 Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {

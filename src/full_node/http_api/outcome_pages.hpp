@@ -38,7 +38,7 @@ StreamStart take_stream_start(HttpParameters& parameters, Height default_height)
 std::optional<HttpResponse> find_page_problem(const CursorChain& chain, const StreamStart& start,
                                               const OutcomesAnswer& page);
 /// Returns the account, or without one all that the token covers.
-AccountRangesPtr select_accounts(const GrantPtr& grant, std::optional<AccountId> account_id);
+GrantPtr select_accounts(const GrantPtr& grant, std::optional<AccountId> account_id);
 
 /// Serves GET /v1/outcomes.
 Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);

@@ -31,11 +31,12 @@ class ClientServiceImplementation final : public ClientService {
         host_(dependencies.host),
         activity_(dependencies),
         sessions_(dependencies.runtime),
-        gate_(dependencies.runtime.scheduler, sessions_),
         reader_(dependencies),
         index_writer_(dependencies, reader_.get_timestamps()),
         feed_(dependencies, reader_.get_timestamps()),
         lookup_(dependencies, sessions_, reader_, index_writer_),
+        registrars_(dependencies, reader_, lookup_),
+        gate_(dependencies.runtime.scheduler, sessions_, registrars_),
         delivery_(dependencies, sessions_, lookup_),
         admission_(dependencies, sessions_, delivery_),
         queries_(dependencies, sessions_, reader_, lookup_, std::bind_front(&RequestGate::charge_transactions, &gate_)),
@@ -122,12 +123,15 @@ class ClientServiceImplementation final : public ClientService {
   void on_rolled_back(Height height) override {
     lookup_.retain_pending_blocks(0, height);
     delivery_.handle_rollback();
+    registrars_.catch_up_scopes();
     feed_.handle_replaced_state();
   }
 
   void on_block_finalized(const CommittedBlockPtr& block) override {
-    feed_.add_final_block(block);
     index_writer_.add_block(block);
+    // The feed matches the block with the accounts that it opens too.
+    registrars_.add_final_block(*block);
+    feed_.add_final_block(block);
     lookup_.retain_pending_blocks(block->header.height + 1, height_max);
     const std::vector<SkippedSubmission> skipped = delivery_.handle_final_block(block);
     admission_.handle_final_block(*block);
@@ -136,7 +140,9 @@ class ClientServiceImplementation final : public ClientService {
   }
 
   void index_old_block(const CommittedBlockPtr& block) override { index_writer_.add_block(block); }
-  void flush_index(Callback on_done) override { index_writer_.flush_index(std::move(on_done)); }
+  void flush_index(Callback on_done) override {
+    registrars_.flush_scopes([this, on_done = std::move(on_done)] { index_writer_.flush_index(on_done); });
+  }
   size_t get_index_backlog() const override { return index_writer_.get_backlog_transaction_count(); }
   TimestampIndex& get_timestamp_index() override { return reader_.get_timestamps(); }
 
@@ -168,11 +174,12 @@ class ClientServiceImplementation final : public ClientService {
   const IngressHost& host_;
   ChainActivity activity_;
   ClientSessions sessions_;
-  RequestGate gate_;
   FinalBlockReader reader_;
   IndexWriter index_writer_;
   BlockFeed feed_;
   ReceiptLookup lookup_;
+  RegistrarIndex registrars_;
+  RequestGate gate_;
   ReceiptDelivery delivery_;
   Admission admission_;
   QueryServer queries_;

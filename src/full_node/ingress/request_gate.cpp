@@ -16,8 +16,8 @@ const AccessPolicy& get_in_process_policy() {
 
 }  // namespace
 
-RequestGate::RequestGate(Scheduler& scheduler, ClientSessions& sessions)
-    : scheduler_(scheduler), sessions_(sessions), get_policy_(get_in_process_policy) {}
+RequestGate::RequestGate(Scheduler& scheduler, ClientSessions& sessions, RegistrarIndex& registrars)
+    : scheduler_(scheduler), sessions_(sessions), registrars_(registrars), get_policy_(get_in_process_policy) {}
 
 void RequestGate::set_policy_source(AccessPolicySource get_policy) {
   get_policy_ = std::move(get_policy);
@@ -25,7 +25,8 @@ void RequestGate::set_policy_source(AccessPolicySource get_policy) {
 }
 
 Result<GrantPtr> RequestGate::authenticate_http(const HttpRequest& request) {
-  return authenticate_http_request(get_policy_(), request, scheduler_.get_wall_time_ms());
+  return authenticate_http_request(get_policy_(), request, scheduler_.get_wall_time_ms())
+      .map(std::bind_front(&RequestGate::complete_grant, this));
 }
 
 void RequestGate::open_remote_session(NodeId client) {
@@ -45,7 +46,9 @@ void RequestGate::authenticate_session(NodeId client, std::string_view token) {
   if (std::exchange(identity.has_token, true)) {
     identity.grant = make_error("unauthenticated", "the client sent a second token, expected one for each link");
   } else {
-    identity.grant = get_policy_().authenticate_token(token, scheduler_.get_wall_time_ms());
+    identity.grant = get_policy_()
+                         .authenticate_token(token, scheduler_.get_wall_time_ms())
+                         .map(std::bind_front(&RequestGate::complete_grant, this));
   }
 }
 
@@ -55,6 +58,11 @@ void RequestGate::filter_transactions(NodeId client, std::vector<Transaction>& t
     return sessions_.send_refusals(client, std::exchange(transactions, {}), RefusalReason::unauthenticated);
   }
   const AccessGrant& grant = **identity;
+  std::erase_if(transactions, [&](const Transaction& transaction) {
+    if (!grant.registrar || grant.is_read_only || !find_uncertainty(grant, transaction.sender)) return false;
+    sessions_.send_refusals(client, {&transaction, 1}, RefusalReason::not_ready);
+    return true;
+  });
   const auto is_forbidden = [&](const Transaction& transaction) {
     // Whoever salts an account may be able to compute its salt.
     return !grant.can_submit_for(transaction.sender) ||
@@ -86,6 +94,12 @@ std::optional<QueryError> RequestGate::check_query(NodeId client, const Query& q
 
 std::optional<QueryError> RequestGate::check_query(const AccessGrant& grant, const Query& query) {
   const QueryScope scope = get_query_scope(query);
+  for (const AccountId account_id : scope.account_ids) {
+    if (auto error = find_uncertainty(grant, account_id)) return error;
+  }
+  if (const auto* outcomes = std::get_if<OutcomesQuery>(&query); outcomes != nullptr && !outcomes->account_id) {
+    if (auto error = find_uncertainty(grant, std::nullopt)) return error;
+  }
   if (const Status status = check_query_scope(grant, scope); !status) {
     return QueryError{status.error().code, status.error().message};
   }
@@ -108,11 +122,30 @@ void RequestGate::add_status(NodeStatus& status) const {
   status.numbers["token_registry_outdated"] = get_policy_().is_outdated() ? 1 : 0;
 }
 
+GrantPtr RequestGate::complete_grant(GrantPtr grant) {
+  if (!grant->registrar) return grant;
+  GrantPtr& completed = completed_grants_[grant];
+  if (completed) return completed;
+  AccessGrant copy = *grant;
+  copy.opened_accounts = registrars_.track_scope(*grant->registrar);
+  return completed = std::make_shared<const AccessGrant>(std::move(copy));
+}
+
+std::optional<QueryError> RequestGate::find_uncertainty(const AccessGrant& grant,
+                                                        std::optional<AccountId> account_id) const {
+  if (!grant.registrar || grant.can_read_all() || (account_id && grant.can_read_account(*account_id)))
+    return std::nullopt;
+  return registrars_.find_uncertainty(*grant.registrar, account_id);
+}
+
 void RequestGate::end_invalid_sessions() {
   const AccessPolicy& policy = get_policy_();
   const uint64_t wall_time_ms = scheduler_.get_wall_time_ms();
   const AccessPolicy::Revision revision = policy.get_revision(wall_time_ms);
   if (std::exchange(checked_revision_, revision) == revision) return;
+  completed_grants_.clear();
+  // The history that an unused token needs may be pruned by the time of its first request.
+  for (const RegistrarScope& scope : policy.list_registrar_scopes()) registrars_.track_scope(scope);
   // A link whose token was refused ends too: the client presents it again, and the registry may have it by then.
   sessions_.end_sessions_if([&](const SessionIdentity& identity) {
     return identity.has_token && (!identity.grant || !policy.is_current(**identity.grant, wall_time_ms));

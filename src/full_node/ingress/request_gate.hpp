@@ -3,6 +3,7 @@
 #include "access/policy.hpp"
 #include "access/token_bucket.hpp"
 #include "net/http.hpp"
+#include "queries/registrar_index.hpp"
 #include "sessions/client_sessions.hpp"
 
 namespace proofledger {
@@ -10,7 +11,7 @@ namespace proofledger {
 /// Authenticates sessions, and refuses the requests that exceed the scope or the quota of their token.
 class RequestGate {
  public:
-  RequestGate(Scheduler& scheduler, ClientSessions& sessions);
+  RequestGate(Scheduler& scheduler, ClientSessions& sessions, RegistrarIndex& registrars);
 
   void set_policy_source(AccessPolicySource get_policy);
 
@@ -37,11 +38,19 @@ class RequestGate {
     TokenBucket queries;
   };
 
+  /// Returns the grant with the accounts of its registrar.
+  GrantPtr complete_grant(GrantPtr grant);
+  /// Returns an error if the node cannot tell yet whether the token's registrar has opened `account_id`, or without
+  /// one, which accounts it has.
+  std::optional<QueryError> find_uncertainty(const AccessGrant& grant, std::optional<AccountId> account_id) const;
   void end_invalid_sessions();
 
   Scheduler& scheduler_;
   ClientSessions& sessions_;
+  RegistrarIndex& registrars_;
   AccessPolicySource get_policy_;
+  /// By the issued grant, which has a registrar.
+  std::map<GrantPtr, GrantPtr> completed_grants_;
   /// The revision that all sessions were valid under. Empty if one may have become invalid in another way.
   std::optional<AccessPolicy::Revision> checked_revision_;
   /// Has only tokens that were issued with a quota.

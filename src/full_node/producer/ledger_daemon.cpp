@@ -1,7 +1,7 @@
 #include "producer/ledger_daemon.hpp"
 
 #include "access/http_authentication.hpp"
-#include "access/token_registry.hpp"
+#include "access/registry_exchange.hpp"
 #include "crypto/instruction_set.hpp"
 #include "explorer/diagnosis_endpoint.hpp"
 #include "explorer/explorer.hpp"
@@ -29,16 +29,23 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
                                              std::optional<AccessPolicy>& access_policy,
                                              const LedgerNodeFactory& create_node) {
   const auto& [config, chain, key_seed] = environment;
-  auto policy_source =
-      watch_token_registry(runtime, config.token_registry_file, config.allows_anonymous_clients, access_policy);
-  PROOFLEDGER_RETURN_IF_ERROR(policy_source);
+  const auto tokens = std::make_shared<RegistryWatcher>(
+      runtime,
+      RegistryWatcher::Options{config.token_registry_file, config.data_directory / "latest-tokens.json",
+                               config.allows_anonymous_clients},
+      access_policy);
+  PROOFLEDGER_RETURN_IF_ERROR(tokens->load_policy());
   auto outcome_index = open_outcome_index(ledger_directory / "index", chain.chain_id);
   PROOFLEDGER_RETURN_IF_ERROR(outcome_index);
   auto node = create_node(**outcome_index);
   PROOFLEDGER_RETURN_IF_ERROR(node);
   const HeaderStore& header_store = (*node)->get_header_store();
   ClientService& service = (*node)->get_client_service();
-  service.set_access_policy_source(std::move(*policy_source));
+  service.set_access_policy_source(std::bind_front(&RegistryWatcher::get_policy, tokens));
+  const auto exchange = std::make_shared<RegistryExchange>(runtime, tokens, **node, [&service](NodeId client) {
+    const Result<GrantPtr> grant = service.find_grant(client);
+    return grant && (*grant)->can_read_all();
+  });
   const auto check_header = [&service](const HttpRequest& request) -> std::optional<HttpResponse> {
     const auto grant = service.authenticate(request);
     return grant ? std::nullopt : std::optional(make_access_problem(grant.error()));
@@ -55,7 +62,8 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
                     .header_store = &header_store,
                     .api_handler = create_explorer_handler(std::move(api_handler)),
                     .check_header = check_header,
-                    .is_client_authenticated = [&service](NodeId client) { return service.is_authenticated(client); }};
+                    .is_client_authenticated = [&service](NodeId client) { return service.is_authenticated(client); },
+                    .transport_handler = exchange};
 }
 
 }  // namespace proofledger

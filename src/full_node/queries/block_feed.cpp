@@ -15,7 +15,7 @@ constexpr Duration block_retention_time = 1s;
 BlockFeed::BlockFeed(const ClientService::Dependencies& dependencies, TimestampIndex& timestamps)
     : dependencies_(dependencies), timestamps_(timestamps) {}
 
-OutcomeFeed::WatcherId BlockFeed::add_watcher(const AccountRangesPtr& accounts, NoticeHandler on_notice) {
+OutcomeFeed::WatcherId BlockFeed::add_watcher(const GrantPtr& accounts, NoticeHandler on_notice) {
   if (job_queue_ == nullptr) job_queue_ = &dependencies_.runtime.scheduler.create_job_queue("feed", 1);
   if (watchers_.empty()) queued_height_ = dependencies_.host.get_executor().get_finalized_height();
   const WatcherId id = next_watcher_id_++;

@@ -10,7 +10,7 @@ class BlockFeed final : public OutcomeFeed {
  public:
   BlockFeed(const ClientService::Dependencies& dependencies, TimestampIndex& timestamps);
 
-  WatcherId add_watcher(const AccountRangesPtr& accounts, NoticeHandler on_notice) override;
+  WatcherId add_watcher(const GrantPtr& accounts, NoticeHandler on_notice) override;
   void remove_watcher(WatcherId id) override;
   std::optional<BlockReference> get_reported_block() const override { return reported_block_; }
 
@@ -21,7 +21,7 @@ class BlockFeed final : public OutcomeFeed {
 
  private:
   struct Watcher {
-    AccountRangesPtr accounts;
+    GrantPtr accounts;
     NoticeHandler on_notice;
   };
   struct MatchedBlock {

@@ -25,7 +25,7 @@ struct PageRange {
   uint32_t entry_count_max = 0;
   std::shared_ptr<const LedgerTimes> times;
   /// Selects the outcomes of a page that is not of one account. Null for all outcomes.
-  AccountRangesPtr accounts;
+  GrantPtr accounts;
 
   ChunkLocation get_first_chunk() const { return {first.height, first.index / chunk_record_count}; }
   /// The first chunk may have only skipped entries, and the last one only shows where the next page begins.
@@ -72,7 +72,7 @@ std::optional<BalanceChange> find_change(AccountId account_id, const OutcomeReco
 
 /// Returns true if the outcome at `index` is on the statement of one of `accounts`.
 bool concerns_accounts(const HistoryReader& reader, const ChunkLocation& location, const OutcomeSource& block,
-                       uint32_t index, uint32_t end, std::span<const AccountRange> accounts) {
+                       uint32_t index, uint32_t end, const AccessGrant& accounts) {
   const OutcomeRecord& record = block.get_record(index);
   // A failed outcome may name a cosigner that does not exist yet, and is then not on its statement.
   const auto exists = [&](AccountId account_id) {
@@ -84,7 +84,7 @@ bool concerns_accounts(const HistoryReader& reader, const ChunkLocation& locatio
   };
   bool is_found = false;
   visit_statement_accounts(record, block.get_transaction(index), [&](AccountId account_id, BalanceChange) {
-    is_found = is_found || (contains_account(accounts, account_id) &&
+    is_found = is_found || (accounts.can_read_account(account_id) &&
                             (record.outcome == Outcome::applied || account_id == record.sender || exists(account_id)));
   });
   return is_found;
@@ -150,11 +150,11 @@ std::vector<ChunkLocation> list_page_chunks(const HistoryReader& reader, const P
   return {chunks.begin(), chunks.end()};
 }
 
-/// Without `account_id`, it reads the outcomes of `range.accounts`.
-Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, std::optional<AccountId> account_id) {
+/// Without `account_id`, it selects the outcomes of `range.accounts`.
+Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, std::optional<AccountId> account_id,
+                               std::span<const AccountRange> searched_accounts) {
   const size_t count_max = range.get_chunk_count_max();
-  const auto chunks = list_page_chunks(
-      reader, range, account_id ? std::vector{AccountRange{*account_id, *account_id}} : *range.accounts);
+  const auto chunks = list_page_chunks(reader, range, searched_accounts);
   Page page;
   for (size_t index = 0; index < chunks.size() && !page.next_position; ++index) {
     if (index + 1 == count_max) {
@@ -358,7 +358,7 @@ OutcomeEntry make_outcome_entry(const BlockHeader& header, const LedgerTimes& ti
 }
 
 Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& time_source, const OutcomesQuery& query,
-                                     const AccountRangesPtr& granted_accounts, Height finalized_height) {
+                                     const GrantPtr& granted_accounts, Height finalized_height) {
   PROOFLEDGER_RETURN_IF_ERROR(check_page_request(query.first_position, query.entry_count_max));
   const uint32_t entry_count_max = query.includes_receipts ? lookup_key_count_max : page_entry_count_max;
   PageRange range{query.first_position, query.last_height.value_or(finalized_height),
@@ -369,9 +369,10 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
   PROOFLEDGER_RETURN_IF_ERROR(times);
   range.times = *times;
   range.accounts = granted_accounts;
-  const bool uses_index =
-      query.account_id || (granted_accounts && count_accounts(*granted_accounts) <= searched_account_count_max);
-  auto page = uses_index ? read_account_page(reader, range, query.account_id) : read_unfiltered_page(reader, range);
+  const GrantPtr selection = query.account_id ? make_account_grant(*query.account_id) : granted_accounts;
+  const auto searched_accounts = selection ? selection->list_accounts(searched_account_count_max) : std::nullopt;
+  auto page = searched_accounts ? read_account_page(reader, range, query.account_id, *searched_accounts)
+                                : read_unfiltered_page(reader, range);
   PROOFLEDGER_RETURN_IF_ERROR(page);
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(range.first.height, range.last_height));
 
@@ -401,8 +402,9 @@ Result<StatementAnswer> read_statement(HistoryReader& reader, const TimeSource& 
   }
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(start.height, finalized_height));
   PROOFLEDGER_RETURN_IF_ERROR(add_covering_range(reader, **times, query, finalized_height, *answer));
-  auto page = query.is_descending ? read_descending_page(reader, range, start.height, query.account_id)
-                                  : read_account_page(reader, range, query.account_id);
+  auto page = query.is_descending
+                  ? read_descending_page(reader, range, start.height, query.account_id)
+                  : read_account_page(reader, range, query.account_id, {{{query.account_id, query.account_id}}});
   PROOFLEDGER_RETURN_IF_ERROR(page);
 
   const auto get_balance_before = [&](const ChunkLocation& location) {

@@ -22,7 +22,7 @@ OutcomeEntry make_outcome_entry(const BlockHeader& header, const LedgerTimes& ti
 
 /// `granted_accounts` is null unless it selects the outcomes.
 Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& time_source, const OutcomesQuery& query,
-                                     const AccountRangesPtr& granted_accounts, Height finalized_height);
+                                     const GrantPtr& granted_accounts, Height finalized_height);
 
 /// `account` is the state at `finalized_height`. Earlier balances are derived from it, so the statement needs neither
 /// the genesis nor any block before its range.

@@ -287,11 +287,11 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
 }
 
 void QueryServer::start_outcomes(const Ticket& ticket, const OutcomesQuery& query) {
-  AccountRangesPtr granted_accounts;
+  GrantPtr granted_accounts;
   if (query.selects_granted_accounts && !query.account_id) {
     const Result<GrantPtr>& grant = sessions_.get_identity(ticket.client).grant;
     if (!grant) return finish_query(ticket, QueryError{grant.error().code, grant.error().message});
-    if (!(*grant)->can_read_all()) granted_accounts = {*grant, &(*grant)->accounts};
+    if (!(*grant)->can_read_all()) granted_accounts = *grant;
   }
   read_page(ticket, query.includes_currencies,
             [time_source = get_time_source(), query, granted_accounts,

@@ -1,5 +1,6 @@
 #include "queries/watcher_index.hpp"
 
+#include "access/opened_accounts.hpp"
 #include "history/block_summary.hpp"
 
 namespace proofledger {
@@ -14,8 +15,12 @@ struct AccountOutcome {
 };
 
 /// `outcomes` are ascending. Alternating searches skip the runs of either list that the other does not touch.
-std::vector<uint32_t> select_outcomes(std::span<const AccountOutcome> outcomes, std::span<const AccountRange> ranges) {
+std::vector<uint32_t> select_outcomes(std::span<const AccountOutcome> outcomes, const AccessGrant& grant) {
   std::vector<uint32_t> indexes;
+  for (size_t index = 0; grant.opened_accounts && index < outcomes.size(); ++index) {
+    if (grant.opened_accounts->contains(outcomes[index].account_id)) indexes.push_back(outcomes[index].index);
+  }
+  const std::span ranges(grant.accounts);
   auto outcome = outcomes.begin();
   auto range = ranges.begin();
   while (outcome != outcomes.end() && range != ranges.end()) {
@@ -32,21 +37,22 @@ std::vector<uint32_t> select_outcomes(std::span<const AccountOutcome> outcomes, 
   return indexes;
 }
 
-bool is_single_account(const std::vector<AccountRange>& ranges) {
-  return ranges.size() == 1 && ranges.front().first == ranges.front().last;
+bool is_single_account(const AccessGrant& grant) {
+  return !grant.opened_accounts && grant.accounts.size() == 1 &&
+         grant.accounts.front().first == grant.accounts.front().last;
 }
 
 }  // namespace
 
-void WatcherIndex::add_watcher(OutcomeFeed::WatcherId id, const AccountRangesPtr& accounts) {
-  if (is_single_account(*accounts)) return watchers_by_account_[accounts->front().first].push_back(id);
+void WatcherIndex::add_watcher(OutcomeFeed::WatcherId id, const GrantPtr& accounts) {
+  if (is_single_account(*accounts)) return watchers_by_account_[accounts->accounts.front().first].push_back(id);
   const auto group = range_group_ids_.try_emplace(accounts.get(), id).first;
   range_groups_.try_emplace(group->second, RangeGroup{accounts}).first->second.watcher_ids.push_back(id);
 }
 
-void WatcherIndex::remove_watcher(OutcomeFeed::WatcherId id, const AccountRangesPtr& accounts) {
+void WatcherIndex::remove_watcher(OutcomeFeed::WatcherId id, const GrantPtr& accounts) {
   if (is_single_account(*accounts)) {
-    const auto entry = watchers_by_account_.find(accounts->front().first);
+    const auto entry = watchers_by_account_.find(accounts->accounts.front().first);
     std::erase(entry->second, id);
     if (entry->second.empty()) watchers_by_account_.erase(entry);
     return;

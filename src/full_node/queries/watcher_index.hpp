@@ -17,15 +17,15 @@ class WatcherIndex {
     std::vector<uint32_t> outcome_indexes;
   };
 
-  void add_watcher(OutcomeFeed::WatcherId id, const AccountRangesPtr& accounts);
+  void add_watcher(OutcomeFeed::WatcherId id, const GrantPtr& accounts);
   /// Takes the arguments of add_watcher().
-  void remove_watcher(OutcomeFeed::WatcherId id, const AccountRangesPtr& accounts);
+  void remove_watcher(OutcomeFeed::WatcherId id, const GrantPtr& accounts);
   std::vector<Match> match_block(const CommittedBlock& block) const;
 
  private:
   using WatcherIds = std::vector<OutcomeFeed::WatcherId>;
   struct RangeGroup {
-    AccountRangesPtr accounts;
+    GrantPtr accounts;
     WatcherIds watcher_ids;
   };
 
@@ -33,7 +33,7 @@ class WatcherIndex {
   std::unordered_map<AccountId, WatcherIds> watchers_by_account_;
   /// The watchers of several accounts, by the first watcher of each group, so that matches have a deterministic order.
   std::map<OutcomeFeed::WatcherId, RangeGroup> range_groups_;
-  std::unordered_map<const std::vector<AccountRange>*, OutcomeFeed::WatcherId> range_group_ids_;
+  std::unordered_map<const AccessGrant*, OutcomeFeed::WatcherId> range_group_ids_;
 };
 
 }  // namespace proofledger

@@ -36,8 +36,8 @@ class OutcomeFeed {
   virtual ~OutcomeFeed() = default;
 
   /// Reports the blocks above the current finalized height, in ascending order, that have an outcome on a statement of
-  /// `accounts`. The caller checks the scope.
-  virtual WatcherId add_watcher(const AccountRangesPtr& accounts, NoticeHandler on_notice) = 0;
+  /// the accounts of the grant `accounts`. The caller checks the scope.
+  virtual WatcherId add_watcher(const GrantPtr& accounts, NoticeHandler on_notice) = 0;
   /// A handler may call it.
   virtual void remove_watcher(WatcherId id) = 0;
   /// Returns the last block up to which all notices have been delivered, if its hash is known.

@@ -30,6 +30,8 @@ struct DaemonNode {
   decltype(HttpSecurity::check_header) check_header;
   /// Optional. See HostOptions.
   std::function<bool(NodeId client)> is_client_authenticated;
+  /// Optional. Receives the transport's events instead of `node`, and passes on those of `node`.
+  std::shared_ptr<TransportHandler> transport_handler;
   /// If true, the node is suspended while its disk is full.
   bool writes_to_disk = true;
 };

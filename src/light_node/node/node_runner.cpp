@@ -132,7 +132,7 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
                         get_remaining_validity(https_context) / 24h);
   }
   running_node = &*created;
-  runtime.transport.start(*created->node);
+  runtime.transport.start(created->transport_handler ? *created->transport_handler : *created->node);
   bool is_stopping = false;
   (*host)->handle_stop_signals([&] {
     is_stopping = true;

@@ -4,6 +4,7 @@
 #include "cli/connection_options.hpp"
 #include "cli/integer_option.hpp"
 #include "deployment/token_administration.hpp"
+#include "deployment/token_publication.hpp"
 #include "files/directory_lock.hpp"
 #include "files/path_resolution.hpp"
 
@@ -20,6 +21,8 @@ struct TokenOptions {
   fs::path output_file;
   std::string name;
   std::vector<std::string> accounts;
+  std::optional<AccountId> registrar;
+  uint64_t registrar_first_height = 1;
   bool is_auditor = false;
   AccessGrant grant;
   std::optional<uint64_t> lifetime_seconds;
@@ -46,13 +49,17 @@ Result<AccountRange> parse_account_range(std::string_view text) {
 }
 
 Result<AccessGrant> make_grant(const TokenOptions& options) {
-  if (!options.is_auditor && options.accounts.empty()) {
-    return make_error(usage_error_code, "either --accounts or --auditor is required");
+  if (!options.is_auditor && options.accounts.empty() && !options.registrar) {
+    return make_error(usage_error_code, "either --accounts or --auditor is required, or --registrar");
   }
   AccessGrant grant = options.grant;
   if (options.is_auditor) {
     grant.accounts = {AccountRange()};
     grant.is_read_only = true;
+  }
+  if (options.registrar) {
+    grant.registrar = {*options.registrar, options.registrar_first_height};
+    grant.accounts.push_back({*options.registrar, *options.registrar});
   }
   for (const std::string& text : options.accounts) {
     const auto range = parse_account_range(text);
@@ -66,9 +73,65 @@ Result<AccessGrant> make_grant(const TokenOptions& options) {
   return grant;
 }
 
-CommandOutput describe_change(const TokenRecord& record, const fs::path& registry_file) {
-  print_progress(fmt::format("changed {}; producers on other machines need a copy of it", registry_file.string()));
-  return {.json = describe_token(record)};
+/// Fails if a holder has another latest version. Returns no success if no holder has stored the registry.
+Result<CommandOutput> send_to_holders(const TokenOptions& options, const TokenRegistry& registry) {
+  const auto chain = load_client_chain(options.connection);
+  PROOFLEDGER_RETURN_IF_ERROR(chain);
+  const auto client_options = load_client_options(options.connection);
+  PROOFLEDGER_RETURN_IF_ERROR(client_options);
+  const auto report = publish_registry(**chain, client_options->producer_addresses, registry);
+  PROOFLEDGER_RETURN_IF_ERROR(report);
+  if (!report->diverged_holders.empty()) {
+    return make_error("registry_outdated",
+                      "the registry was not changed from the latest version, so {} refused it. Replace it with "
+                      "latest-tokens.json of their data directory, and make the change again",
+                      fmt::join(report->diverged_holders, ", "));
+  }
+  if (!report->unsealed_holders.empty()) {
+    print_progress(
+        fmt::format("warning: {} need one copy of the sealed registry", fmt::join(report->unsealed_holders, ", ")));
+  }
+  if (report->updated_holders.empty())
+    print_progress("warning: no holder has stored the registry; run `token publish`");
+  return CommandOutput{.json = {{"updated_holders", write_json(report->updated_holders)},
+                                {"unsealed_holders", write_json(report->unsealed_holders)}},
+                       .is_success = !report->updated_holders.empty()};
+}
+
+Result<CommandOutput> describe_change(const TokenOptions& options, const TokenRecord& record,
+                                      const fs::path& registry_file) {
+  const auto registry = load_registry_document(registry_file);
+  PROOFLEDGER_RETURN_IF_ERROR(registry);
+  const ConnectionOptions& connection = options.connection;
+  if (!registry->seal || (connection.cluster_directory.empty() && connection.genesis_file.empty())) {
+    print_progress(fmt::format("changed {}; {}", registry_file.string(),
+                               registry->seal ? "send it to the holders with `token publish`"
+                                              : "producers on other machines need a copy of it"));
+    return CommandOutput{.json = describe_token(record)};
+  }
+  return send_to_holders(options, *registry).map([&](CommandOutput output) {
+    const boost::json::object description = describe_token(record);
+    output.json.insert(description.begin(), description.end());
+    return output;
+  });
+}
+
+Result<CommandOutput> run_seal(const TokenOptions& options) {
+  const auto registry_file = resolve_registry_file(options);
+  PROOFLEDGER_RETURN_IF_ERROR(registry_file);
+  const DirectoryLock lock(registry_file->parent_path());
+  return seal_registry_file(*registry_file).map([&](const RegistrySeal& seal) {
+    print_progress(fmt::format("sealed {}; copy it to each producer and replica a last time", registry_file->string()));
+    return CommandOutput{.json = {{"authority_key", format_hex(seal.authority_key)},
+                                  {"key_file", get_authority_key_file(*registry_file).string()}}};
+  });
+}
+
+Result<CommandOutput> run_publish(const TokenOptions& options) {
+  const auto registry = resolve_registry_file(options).and_then(load_registry_document);
+  PROOFLEDGER_RETURN_IF_ERROR(registry);
+  if (!registry->seal) return make_error("token_registry_invalid", "the registry has no seal; run `token seal` first");
+  return send_to_holders(options, *registry);
 }
 
 Result<CommandOutput> run_issue(const TokenOptions& options) {
@@ -84,9 +147,8 @@ Result<CommandOutput> run_issue(const TokenOptions& options) {
     return make_error(usage_error_code, "--name is not valid UTF-8");
   }
   const DirectoryLock lock(registry_file->parent_path());
-  return issue_token(*registry_file, options.output_file, options.name, *grant).map([&](const TokenRecord& record) {
-    return describe_change(record, *registry_file);
-  });
+  return issue_token(*registry_file, options.output_file, options.name, *grant)
+      .and_then([&](const TokenRecord& record) { return describe_change(options, record, *registry_file); });
 }
 
 Result<CommandOutput> run_revoke(const TokenOptions& options) {
@@ -96,8 +158,8 @@ Result<CommandOutput> run_revoke(const TokenOptions& options) {
   const auto registry_file = resolve_registry_file(options);
   PROOFLEDGER_RETURN_IF_ERROR(registry_file);
   const DirectoryLock lock(registry_file->parent_path());
-  return revoke_token(*registry_file, *token_id).map([&](const TokenRecord& record) {
-    return describe_change(record, *registry_file);
+  return revoke_token(*registry_file, *token_id).and_then([&](const TokenRecord& record) {
+    return describe_change(options, record, *registry_file);
   });
 }
 
@@ -119,8 +181,17 @@ void add_issue_options(CLI::App& command, TokenOptions& options) {
           ->delimiter(',')
           ->allow_extra_args(false)
           ->type_name("LIST");
+  CLI::Option* registrar =
+      command.add_option("--registrar", options.registrar, "Also cover this wallet, and every wallet that it opens")
+          ->transform(make_decimal_range(0, UINT32_MAX))
+          ->type_name("ID");
+  command.add_option("--from-height", options.registrar_first_height, "Only those that it opens from this block on")
+      ->transform(make_decimal_range(1, INT64_MAX))
+      ->type_name("HEIGHT")
+      ->needs(registrar);
   command.add_flag("--read-only", options.grant.is_read_only, "Refuse the token's submissions");
-  command.add_flag("--auditor", options.is_auditor, "Read everything, and submit nothing")->excludes(accounts);
+  command.add_flag("--auditor", options.is_auditor, "Read everything, and submit nothing")
+      ->excludes(accounts, registrar);
   command.add_option("--expires-in", options.lifetime_seconds, "Lifetime (default: until it is revoked)")
       ->transform(make_decimal_range(1, lifetime_seconds_max))
       ->type_name("SECONDS");
@@ -141,8 +212,7 @@ void add_token_commands(CommandLine& command_line) {
   CLI::App& group = command_line.add_group("token", "Manage API tokens; producers follow changes without a restart");
   const auto add_command = [&](const std::string& name, const std::string& description, auto run) -> CLI::App& {
     CLI::App& command = command_line.add_command(group, name, description, [options, run] { return run(*options); });
-    command.add_option("--cluster", options->connection.cluster_directory, "Cluster directory that has the registry")
-        ->type_name("DIR");
+    add_connection_options(command, options->connection);
     command.add_option("--registry", options->registry_file, "The producers' token_registry_file")->type_name("FILE");
     return command;
   };
@@ -150,6 +220,8 @@ void add_token_commands(CommandLine& command_line) {
   add_command("revoke", "Remove a token, and end its sessions", run_revoke)
       .add_option("id", options->token_id, "The token_id that issue and list print")
       ->required();
+  add_command("seal", "Sign the registry, so that nodes take its later versions from each other", run_seal);
+  add_command("publish", "Send a sealed registry to the holders", run_publish);
   add_command("list", "Print the ids, scopes and quotas of the tokens", run_list);
 }
 
