@@ -52,6 +52,19 @@ TEST_F(ProofSystemTest, MergedSegmentsProveTheBlockAtTheProfileCostAndSize) {
   EXPECT_EQ(merge({merge({segments[0], segments[1]}).value(), segments[2]})->statement, proof.statement);
 }
 
+TEST_F(ProofSystemTest, ThreadsOfASlotTogetherSpendTheProfileCost) {
+  const auto shared = create_stand_in_proof_system(context, 0, chain.get_signing_key(make_prover_id(0)), burner, 2);
+  const Duration start = burner.get_thread_cpu_time();
+  EXPECT_EQ(shared->prove_segment(witnesses[0])->statement, segments[0].statement);
+  EXPECT_EQ(burner.get_thread_cpu_time() - start, 1ms);
+  shared->assist_proof(witnesses[0]);
+  EXPECT_EQ(burner.get_thread_cpu_time() - start, 2ms);
+  EXPECT_TRUE(verify_as_block_proof(shared->merge_proofs(segments).value()));
+  EXPECT_EQ(burner.get_thread_cpu_time() - start, 2ms + 3ms);
+  shared->assist_proof(MergeInput{segments});
+  EXPECT_EQ(burner.get_thread_cpu_time() - start, 2ms + 6ms);
+}
+
 TEST_F(ProofSystemTest, PrefixOrSuffixDoesNotProveTheBlock) {
   EXPECT_FALSE(verify_as_block_proof(merge({segments[0], segments[1]}).value()));
   EXPECT_FALSE(verify_as_block_proof(merge({segments[1], segments[2]}).value()));

@@ -41,5 +41,26 @@ TEST(CostModelTest, EstimateCountsWavesOfSegmentsAndLevelsOfMerges) {
   EXPECT_EQ(costs.estimate_work({0, 16}, 8).duration, 16ms);
 }
 
+TEST(CostModelTest, ThreadsOfASlotShareOnlySlowProofs) {
+  CostModel fast_costs = make_cost_model("reference");
+  fast_costs.set_prover_thread_count(16);
+  EXPECT_EQ(fast_costs.count_slots(32), 32U);
+  EXPECT_EQ(fast_costs.get_job_proof_count_max(), job_proof_count_max);
+
+  CostModel costs = make_cost_model("whir");
+  costs.set_prover_thread_count(16);
+  EXPECT_EQ(costs.count_slots(32), 2U);
+  EXPECT_EQ(costs.estimate_work({0, 2}, 32).duration, 770ms);
+  EXPECT_EQ(costs.estimate_work({0, 2}, 8).duration, 1540ms);
+  EXPECT_EQ(costs.estimate_work({3200, 2}, 16).duration, 4280ms + 770ms);
+  EXPECT_EQ(costs.fit_segment_size(4280ms), 3200U);
+  EXPECT_EQ(costs.get_job_proof_count_max(), 4U);
+
+  costs.set_prover_thread_count(24);
+  EXPECT_EQ(costs.count_slots(24), 2U);
+  costs.set_prover_thread_count(4);
+  EXPECT_EQ(costs.count_slots(16), 4U);
+}
+
 }  // namespace
 }  // namespace proofledger

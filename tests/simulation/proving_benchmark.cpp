@@ -13,7 +13,6 @@ namespace proofledger {
 namespace {
 
 constexpr uint32_t producer_count = 16;
-constexpr uint32_t prover_count = 32;
 constexpr uint32_t failure_domain_count = 4;
 constexpr uint32_t accounts_per_client = 64;
 
@@ -88,7 +87,8 @@ struct ProverTime {
 TestChainOptions make_chain_options(const ProvingBenchmarkOptions& options) {
   ProofProfile profile = find_proof_profile(options.profile_name).value();
   profile.transfer_cpu_us *= options.scale;
-  TestChainOptions chain{.producer_count = producer_count, .prover_count = prover_count, .proof_profile = profile};
+  TestChainOptions chain{
+      .producer_count = producer_count, .prover_count = options.prover_count, .proof_profile = profile};
   if (options.has_relays) chain.relay_indexes = {0, 1};
   return chain;
 }
@@ -153,7 +153,7 @@ class ProvingBenchmark {
       get_prover(leader_index_ + 5).host.settings.cpu_slowdown = 3;
     }
     if (options_.fault == ProvingFault::contended_provers) {
-      for (uint32_t index = 0; index < prover_count; ++index) get_prover(index).host.settings.cpu_slowdown = 3;
+      for (uint32_t index = 0; index < options_.prover_count; ++index) get_prover(index).host.settings.cpu_slowdown = 3;
     }
     run_until("all producers are ready", [&] {
       return std::all_of(members_.begin(), members_.begin() + producer_count,
@@ -190,7 +190,7 @@ class ProvingBenchmark {
   }
 
  private:
-  ClusterMember& get_prover(uint32_t index) { return members_[producer_count + (index % prover_count)]; }
+  ClusterMember& get_prover(uint32_t index) { return members_[producer_count + (index % options_.prover_count)]; }
 
   double get_segment_seconds(uint64_t transaction_count) const {
     return static_cast<double>(transaction_count * deployment_.chain.genesis.proof_profile.transfer_cpu_us) / 1e6;
@@ -200,7 +200,7 @@ class ProvingBenchmark {
   ProverTime sum_prover_time(uint32_t first_index, uint32_t stride) {
     const uint64_t child_cpu_us = deployment_.chain.genesis.proof_profile.merged_child_cpu_us;
     ProverTime time;
-    for (uint32_t index = first_index; index < prover_count; index += stride) {
+    for (uint32_t index = first_index; index < options_.prover_count; index += stride) {
       const ClusterMember& prover = get_prover(index);
       time.segment_seconds += get_segment_seconds(prover.get_number("proven_transfers_total"));
       time.merge_seconds += static_cast<double>(prover.get_number("merged_children_total") * child_cpu_us) / 1e6;
@@ -244,7 +244,7 @@ class ProvingBenchmark {
       const NodeId id = member.get_id();
       if (fault == slow_link && id.role == NodeRole::prover) {
         LinkSettings settings = network.get_link_settings(lessee, member.host);
-        settings.bytes_per_second = 150 * options_.transfers_per_second / options_.scale / prover_count;
+        settings.bytes_per_second = 150 * options_.transfers_per_second / options_.scale / options_.prover_count;
         network.set_link_settings(lessee, member.host, settings);
       }
       if (id.role != NodeRole::validator && (id.index - lessee.get_id().index) % failure_domain_count == 0)
@@ -268,7 +268,7 @@ class ProvingBenchmark {
     const double busy_seconds = sum_prover_time(0, 1).get_total_seconds() - initial_seconds;
     const double leader_seconds =
         sum_prover_time(leader_index_, producer_count).get_total_seconds() - initial_leader_seconds;
-    const double thread_seconds = seconds * prover_count * options_.prover_thread_count;
+    const double thread_seconds = seconds * options_.prover_count * options_.prover_thread_count;
     return {
         .utilization_percent = 100 * busy_seconds / thread_seconds,
         .goodput = static_cast<double>((samples_.back().proven_count - initial_count) * options_.scale) / seconds,

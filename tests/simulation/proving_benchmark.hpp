@@ -35,6 +35,7 @@ struct ProvingBenchmarkOptions {
   /// One simulated transaction stands for this many transfers, and costs a prover as much as they do.
   uint32_t scale = 8;
   uint32_t transfers_per_second = 150'000;
+  uint32_t prover_count = 32;
   uint32_t prover_thread_count = 8;
   Duration warm_up_duration = 500ms;
   /// The resolution of latencies. Clients send at every fifth sample.

@@ -9,7 +9,7 @@
 namespace proofledger {
 namespace {
 
-/// A producer may queue this many bytes, or a few full segments for each thread if that is more.
+/// A producer may queue this many bytes, or a few full segments for each slot if that is more.
 constexpr size_t queued_size_min = size_t{128} << 20;
 constexpr size_t queued_size_per_transaction = 4096;
 /// While several producers wait, the home producer gets this many threads for each one of another.
@@ -21,6 +21,11 @@ struct ProducerQueue {
   uint32_t running_count = 0;
   /// The virtual time of start-time fair queuing: it advances by the duration of each step.
   Duration service_time{};
+};
+
+struct RunningStep {
+  uint32_t pending_thread_count = 0;
+  Result<StepOutput> output;
 };
 
 /// Running steps keep it alive across a hand-over.
@@ -46,12 +51,15 @@ Result<StepOutput> run_step(const EpochState& epoch, const Step& step) {
 
 class Prover final : public Node {
  public:
-  Prover(const Runtime& runtime, std::unique_ptr<HandoverStore> store, const ProverOptions& options)
+  Prover(const Runtime& runtime, std::unique_ptr<HandoverStore> store, const ProofProfile& profile,
+         const ProverOptions& options)
       : runtime_(runtime),
         store_(std::move(store)),
         prover_index_(options.prover_index),
         key_(options.key_seed),
         thread_count_(options.prover.thread_count),
+        slot_width_(compute_slot_width(profile, thread_count_)),
+        slot_count_(thread_count_ / slot_width_),
         workers_(runtime.scheduler.create_job_queue("prove", 2 * thread_count_)),
         tracker_({.runtime = runtime,
                   .store = *store_,
@@ -67,7 +75,7 @@ class Prover final : public Node {
   /// `chain` must come from a hand-over that this prover has verified.
   void start_epoch(std::shared_ptr<const ChainContext> chain) {
     queues_.resize(chain->membership.producers.size());
-    auto proof_system = create_stand_in_proof_system(*chain, prover_index_, key_, runtime_.cpu_burner);
+    auto proof_system = create_stand_in_proof_system(*chain, prover_index_, key_, runtime_.cpu_burner, slot_width_);
     epoch_ = std::make_shared<const EpochState>(EpochState{std::move(chain), std::move(proof_system)});
     start_steps();
   }
@@ -139,20 +147,20 @@ class Prover final : public Node {
     return {};
   }
 
-  /// Spreads `job` over the idle threads if most are idle.
+  /// Spreads `job` over the idle slots if most are idle.
   /// A segment that waits for the last steps of an earlier job ends late, and then makes the next job wait in turn.
   void fit_segment_count(JobRequest& job) const {
     const auto* witness = std::get_if<SegmentWitness>(&job.input);
-    if (witness == nullptr || job.segment_count > thread_count_ || running_count_ > thread_count_ / 4) return;
+    if (witness == nullptr || job.segment_count > slot_count_ || running_count_ > slot_count_ / 4) return;
     const size_t size_max = compute_segment_size_max(epoch_->chain->genesis.proof_profile);
     const auto count_min = std::min(
         job.segment_count, static_cast<uint32_t>((sum_weights(witness->transactions) + size_max - 1) / size_max));
-    job.segment_count = std::clamp(thread_count_ - running_count_, count_min, job.segment_count);
+    job.segment_count = std::clamp(slot_count_ - running_count_, count_min, job.segment_count);
   }
 
   void return_job_if_over_quota(uint32_t producer_index, uint64_t job_id) {
     StepQueue& steps = queues_[producer_index].steps;
-    const size_t wave_size = size_t{thread_count_} * compute_segment_size_max(epoch_->chain->genesis.proof_profile);
+    const size_t wave_size = size_t{slot_count_} * compute_segment_size_max(epoch_->chain->genesis.proof_profile);
     if (steps.get_size() <= std::max(queued_size_min, wave_size * queued_size_per_transaction)) return;
     return_job(producer_index, job_id, fmt::format("{} bytes of jobs are queued", steps.get_size()));
     steps.cancel_job(job_id);
@@ -162,7 +170,7 @@ class Prover final : public Node {
     while (const std::optional<uint32_t> producer_index = select_producer()) {
       // Other steps share the cores with running segments, because each level of merges would otherwise wait for one.
       const bool is_segment = queues_[*producer_index].steps.find_next_step()->kind == StepKind::segment;
-      if ((is_segment ? running_count_ : running_count_ - running_segment_count_) >= thread_count_) return;
+      if ((is_segment ? running_count_ : running_count_ - running_segment_count_) >= slot_count_) return;
       last_served_index_ = *producer_index;
       start_step(*producer_index);
     }
@@ -198,12 +206,16 @@ class Prover final : public Node {
     ++running_count_;
     ++queues_[producer_index].running_count;
     running_segment_count_ += step->kind == StepKind::segment;
-    run_job(
-        workers_, [epoch = epoch_, step] { return run_step(*epoch, *step); },
-        [this, step, producer_index, start_time = runtime_.scheduler.get_time()](Result<StepOutput> output) {
-          queues_[producer_index].service_time += runtime_.scheduler.get_time() - start_time;
-          finish_step(producer_index, *step, std::move(output));
-        });
+    const uint32_t thread_count = step->kind == StepKind::split ? 1 : slot_width_;
+    const auto running = std::make_shared<RunningStep>(RunningStep{.pending_thread_count = thread_count});
+    const auto finish_thread = [this, step, running, producer_index, start_time = runtime_.scheduler.get_time()] {
+      if (--running->pending_thread_count > 0) return;
+      queues_[producer_index].service_time += runtime_.scheduler.get_time() - start_time;
+      finish_step(producer_index, *step, std::move(running->output));
+    };
+    workers_.submit([epoch = epoch_, step, running] { running->output = run_step(*epoch, *step); }, finish_thread);
+    for (uint32_t index = 1; index < thread_count; ++index)
+      workers_.submit([epoch = epoch_, step] { epoch->proof_system->assist_proof(step->input); }, finish_thread);
   }
 
   void finish_step(uint32_t producer_index, const Step& step, Result<StepOutput> output) {
@@ -237,6 +249,9 @@ class Prover final : public Node {
   uint32_t prover_index_;
   SigningKey key_;
   uint32_t thread_count_;
+  uint32_t slot_width_;
+  /// The number of segments that are proven concurrently.
+  uint32_t slot_count_;
   JobQueue& workers_;
   EpochTracker tracker_;
   std::shared_ptr<const EpochState> epoch_;
@@ -260,7 +275,7 @@ Result<std::unique_ptr<Node>> create_prover(const Runtime& runtime, const ChainC
   if (options.prover.thread_count == 0) return make_error("config_invalid", "prover.thread_count must be at least 1");
   auto store = HandoverStore::open(runtime.file_system, options.data_directory, chain);
   PROOFLEDGER_RETURN_IF_ERROR(store);
-  return std::make_unique<Prover>(runtime, std::move(*store), options);
+  return std::make_unique<Prover>(runtime, std::move(*store), chain.genesis.proof_profile, options);
 }
 
 }  // namespace proofledger

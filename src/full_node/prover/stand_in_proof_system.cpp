@@ -8,18 +8,19 @@ namespace {
 class StandInProofSystem final : public ProofSystem {
  public:
   StandInProofSystem(const ChainContext& chain, uint32_t prover_index, const SigningKey& proving_key,
-                     CpuBurner& cpu_burner)
+                     CpuBurner& cpu_burner, uint32_t slot_width)
       : chain_(chain),
         prover_index_(prover_index),
         proving_key_(proving_key),
         cpu_burner_(cpu_burner),
+        slot_width_(slot_width),
         verifier_(create_proof_verifier(chain, cpu_burner)) {}
 
   Status verify(const Proof& proof) const override { return verifier_->verify(proof); }
 
   Result<Proof> prove_segment(const SegmentWitness& witness) const override {
     const Duration start = cpu_burner_.get_thread_cpu_time();
-    const Duration cost = Duration(chain_.genesis.proof_profile.transfer_cpu_us) * sum_weights(witness.transactions);
+    const Duration cost = compute_thread_cost(witness);
     return replay_segment(chain_, witness).map([&](const Statement& statement) {
       return finish_proof(statement, start + cost);
     });
@@ -41,11 +42,25 @@ class StandInProofSystem final : public ProofSystem {
     }
     Statement statement = children.front().statement;
     statement.end = children.back().statement.end;
-    const Duration cost = Duration(chain_.genesis.proof_profile.merged_child_cpu_us) * children.size();
-    return finish_proof(statement, start + cost);
+    return finish_proof(statement, start + compute_thread_cost(children));
+  }
+
+  void assist_proof(const JobInput& input) const override {
+    const auto* merge = std::get_if<MergeInput>(&input);
+    const Duration cost =
+        merge != nullptr ? compute_thread_cost(merge->children) : compute_thread_cost(std::get<SegmentWitness>(input));
+    cpu_burner_.burn_until(cpu_burner_.get_thread_cpu_time() + cost);
   }
 
  private:
+  Duration compute_thread_cost(const SegmentWitness& witness) const {
+    return Duration(chain_.genesis.proof_profile.transfer_cpu_us * sum_weights(witness.transactions) / slot_width_);
+  }
+
+  Duration compute_thread_cost(std::span<const Proof> children) const {
+    return Duration(chain_.genesis.proof_profile.merged_child_cpu_us * children.size() / slot_width_);
+  }
+
   /// The profile's cost includes the real checks, so the thread computes only for the remainder.
   Proof finish_proof(const Statement& statement, Duration end_cpu_time) const {
     Proof proof = sign_stand_in_proof(chain_, statement, prover_index_, proving_key_);
@@ -57,14 +72,16 @@ class StandInProofSystem final : public ProofSystem {
   uint32_t prover_index_;
   SigningKey proving_key_;
   CpuBurner& cpu_burner_;
+  uint32_t slot_width_;
   std::unique_ptr<ProofVerifier> verifier_;
 };
 
 }  // namespace
 
 std::unique_ptr<ProofSystem> create_stand_in_proof_system(const ChainContext& chain, uint32_t prover_index,
-                                                          const SigningKey& proving_key, CpuBurner& cpu_burner) {
-  return std::make_unique<StandInProofSystem>(chain, prover_index, proving_key, cpu_burner);
+                                                          const SigningKey& proving_key, CpuBurner& cpu_burner,
+                                                          uint32_t slot_width) {
+  return std::make_unique<StandInProofSystem>(chain, prover_index, proving_key, cpu_burner, slot_width);
 }
 
 }  // namespace proofledger

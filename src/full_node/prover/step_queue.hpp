@@ -9,7 +9,7 @@ namespace proofledger {
 /// In order of priority: merges finish work that is already paid for, and splits are short.
 enum class StepKind : uint8_t { merge, split, segment };
 
-/// The part of a job that runs on one thread.
+/// The part of a job that runs in one slot.
 struct Step {
   StepKind kind{};
   uint64_t job_id = 0;

@@ -25,7 +25,8 @@ int64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
 }  // namespace
 
 CostModel::CostModel(const ProofProfile& profile, uint32_t segment_size, uint32_t merge_arity)
-    : transfer_cost_(compute_transfer_cost(profile)),
+    : profile_(profile),
+      transfer_cost_(compute_transfer_cost(profile)),
       merged_child_cost_(compute_merged_child_cost(profile)),
       segment_size_(std::min(segment_size == 0 ? UINT32_MAX : segment_size, compute_segment_size_max(profile))),
       segment_size_min_(static_cast<uint32_t>(
@@ -38,16 +39,26 @@ CostModel::CostModel(const ProofProfile& profile, uint32_t segment_size, uint32_
   }
 }
 
+void CostModel::set_prover_thread_count(uint32_t thread_count) {
+  slot_width_ = compute_slot_width(profile_, thread_count);
+  prover_slot_count_ = count_slots(thread_count);
+}
+
+uint32_t CostModel::get_job_proof_count_max() const {
+  const bool is_slow = merged_child_cost_ > dispatch_duration;
+  return is_slow ? std::min(merge_arity_ * prover_slot_count_, job_proof_count_max) : job_proof_count_max;
+}
+
 uint32_t CostModel::clamp_segment_size(uint64_t size) const {
   return static_cast<uint32_t>(std::clamp<uint64_t>(size, segment_size_min_, segment_size_));
 }
 
-uint32_t CostModel::select_segment_size(uint64_t transaction_count, uint64_t thread_count) const {
-  return clamp_segment_size(divide_rounding_up(transaction_count, std::max<uint64_t>(thread_count, 1)));
+uint32_t CostModel::select_segment_size(uint64_t transaction_count, uint32_t thread_count) const {
+  return clamp_segment_size(divide_rounding_up(transaction_count, count_slots(thread_count)));
 }
 
 uint32_t CostModel::fit_segment_size(Duration duration) const {
-  return clamp_segment_size((std::max(duration, Duration()) + transfer_cost_ - 1us) / transfer_cost_);
+  return clamp_segment_size((std::max(duration, Duration()) * slot_width_ + transfer_cost_ - 1us) / transfer_cost_);
 }
 
 uint32_t CostModel::count_segments(uint64_t transaction_count, uint32_t segment_size) const {
@@ -57,16 +68,18 @@ uint32_t CostModel::count_segments(uint64_t transaction_count, uint32_t segment_
 
 WorkEstimate CostModel::estimate_work(const WorkSize& size, uint32_t thread_count) const {
   thread_count = std::max(thread_count, 1U);
+  const uint32_t slot_count = count_slots(thread_count);
   WorkEstimate estimate{.busy_time = estimate_busy_time(size.transaction_count, thread_count),
                         .duration = transfer_cost_ * divide_rounding_up(size.transaction_count, size.leaf_count) *
-                                    divide_rounding_up(size.leaf_count, thread_count)};
+                                    divide_rounding_up(size.leaf_count, slot_count)};
   for (int64_t child_count = size.leaf_count; child_count > 1;) {
     const int64_t parent_count = divide_rounding_up(child_count, merge_arity_);
     estimate.busy_time += merged_child_cost_ * child_count / thread_count;
     estimate.duration += merged_child_cost_ * divide_rounding_up(child_count, parent_count) *
-                         divide_rounding_up(parent_count, thread_count);
+                         divide_rounding_up(parent_count, slot_count);
     child_count = parent_count;
   }
+  estimate.duration /= std::min(thread_count, slot_width_);
   return estimate;
 }
 
@@ -79,11 +92,11 @@ Duration CostModel::estimate_range(uint64_t transaction_count, uint64_t queued_c
       count_segments(transaction_count, select_segment_size(transaction_count, thread_count));
   const uint64_t serial_count = (queued_count + transaction_count) / std::max(thread_count, 1U);
   return dispatch_duration + estimate_busy_time(serial_count, 1) +
-         estimate_work({transaction_count, segment_count}, segment_count).duration;
+         estimate_work({transaction_count, segment_count}, segment_count * slot_width_).duration;
 }
 
 uint64_t CostModel::get_window_size(uint32_t thread_count, Duration delay) const {
-  const uint64_t lease_size = uint64_t{thread_count} * segment_size_;
+  const uint64_t lease_size = uint64_t{count_slots(thread_count)} * segment_size_;
   const Duration duration =
       estimate_range(lease_size, 0, thread_count) + std::clamp(delay - dispatch_duration, Duration(), window_delay_max);
   return lease_size + thread_count * static_cast<uint64_t>(duration / transfer_cost_);

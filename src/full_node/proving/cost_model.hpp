@@ -27,17 +27,25 @@ class CostModel {
   /// A `segment_size` or `merge_arity` of 0 is derived from the profile, which also caps `segment_size`.
   CostModel(const ProofProfile& profile, uint32_t segment_size, uint32_t merge_arity);
 
+  /// Sets the threads of a typical prover, from which follows how many share one proof.
+  void set_prover_thread_count(uint32_t thread_count);
+  /// Returns how many proofs `thread_count` threads make concurrently; at least 1.
+  uint32_t count_slots(uint32_t thread_count) const { return std::max(thread_count / slot_width_, 1U); }
+
   /// Returns the most transactions in a segment. Segments are smaller if that occupies more threads.
   uint32_t get_segment_size() const { return segment_size_; }
   /// Returns the duration of the smallest segment that a lease may name.
-  Duration get_segment_duration_min() const { return estimate_busy_time(clamp_segment_size(0), 1); }
+  Duration get_segment_duration_min() const { return estimate_busy_time(clamp_segment_size(0), slot_width_); }
   uint32_t get_merge_arity() const { return merge_arity_; }
+  /// Returns the most proofs that one prover should merge. Slow merges get one wave of its slots, because a round trip
+  /// costs less than a second wave.
+  uint32_t get_job_proof_count_max() const;
   Duration get_merged_child_cost() const { return merged_child_cost_; }
 
   /// Returns the nearest size up to get_segment_size() that is worth its merges.
   uint32_t clamp_segment_size(uint64_t size) const;
   /// Returns the permitted segment size that best spreads `transaction_count` transactions over `thread_count` threads.
-  uint32_t select_segment_size(uint64_t transaction_count, uint64_t thread_count) const;
+  uint32_t select_segment_size(uint64_t transaction_count, uint32_t thread_count) const;
   /// Returns the permitted size of a segment that takes closest to `duration`, rounded up.
   uint32_t fit_segment_size(Duration duration) const;
   /// Returns the number of segments of `transaction_count` transactions, whose size is nearest to `segment_size`.
@@ -54,6 +62,9 @@ class CostModel {
   uint64_t get_window_size(uint32_t thread_count, Duration delay = {}) const;
 
  private:
+  ProofProfile profile_;
+  uint32_t slot_width_ = 1;
+  uint32_t prover_slot_count_ = 1;
   Duration transfer_cost_;
   Duration merged_child_cost_;
   uint32_t segment_size_;

@@ -152,7 +152,8 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
   const uint32_t segment_size_min = has_backlog_
                                         ? costs.get_segment_size()
                                         : costs.fit_segment_size(lessees.estimate_queue_time(candidate.producer_index));
-  const auto make_lease = [&](uint64_t segment_count, uint32_t segment_size) {
+  const uint64_t segment_count = costs.count_slots(candidate.thread_count);
+  const auto make_lease = [&](uint32_t segment_size) {
     segment_size = std::max(segment_size, segment_size_min);
     const ProofRange range = context_.select_prefix(height, gap, segment_count * segment_size);
     return Lease{range, candidate.producer_index, segment_size, /*is_probe=*/false,
@@ -161,8 +162,8 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
   // For a small block, more lessees would save less than their round trip and the merge of their proofs.
   const uint64_t block_size =
       std::max<uint64_t>(get_full_range(block).end, context_.pipeline.get_block(height).ordered->weight);
-  if (2 * block_size <= uint64_t{candidate.thread_count} * costs.get_segment_size()) {
-    return make_lease(candidate.thread_count, costs.select_segment_size(block_size, candidate.thread_count));
+  if (2 * block_size <= segment_count * costs.get_segment_size()) {
+    return make_lease(costs.select_segment_size(block_size, candidate.thread_count));
   }
   std::vector<ThreadGroup> groups{{candidate.delay, candidate.thread_count}};
   for (const Candidate& other : list_candidates(block.descriptor.height)) {
@@ -172,7 +173,7 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
   const Duration finish_time = compute_finish_time(
       std::move(groups), costs.estimate_busy_time(gap.get_size() * block_size / get_full_range(block).end, 1),
       costs.get_segment_duration_min());
-  return make_lease(candidate.thread_count, costs.fit_segment_size(finish_time - candidate.delay));
+  return make_lease(costs.fit_segment_size(finish_time - candidate.delay));
 }
 
 void LeaseScheduler::add_probes(const BlockKey& block, std::vector<Lease>& leases) {

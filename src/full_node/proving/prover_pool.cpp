@@ -9,12 +9,13 @@ namespace {
 constexpr uint32_t prover_thread_count_max = 4096;
 /// What a transaction adds to the witness of a large job, in a large state.
 constexpr size_t witness_size_per_transaction = 1024;
-/// A merge would wait behind this many bytes of jobs for 8 ms on a link of 1 Gbit/s.
+/// A merge would wait behind this many bytes of jobs for congestion_delay on a link of 1 Gbit/s.
 constexpr size_t congested_size_min = size_t{1} << 20;
+constexpr Duration congestion_delay = 8ms;
 
 }  // namespace
 
-ProverPool::ProverPool(const HolderContext& context, const CostModel& costs)
+ProverPool::ProverPool(const HolderContext& context, CostModel& costs)
     : context_(context),
       costs_(costs),
       verifier_(context.chain, context.runtime.cpu_burner),
@@ -35,8 +36,8 @@ std::vector<uint32_t> ProverPool::plan_jobs(uint32_t segment_count, uint32_t seg
       std::clamp<size_t>(job_input_size_max / witness_size_per_transaction / segment_size, 1, job_segment_count_max));
   std::vector<uint32_t> capacities;
   for (const uint32_t index : list_preferred_provers()) {
-    for (uint32_t thread_count = provers_[index].thread_count; thread_count > 0; thread_count -= capacities.back()) {
-      capacities.push_back(std::min(thread_count, job_size_max));
+    for (uint32_t count = costs_.count_slots(provers_[index].thread_count); count > 0; count -= capacities.back()) {
+      capacities.push_back(std::min(count, job_size_max));
     }
   }
   if (capacities.empty()) capacities.push_back(1);
@@ -83,7 +84,7 @@ void ProverPool::send_probes(const Job& job, bool has_backlog) {
 void ProverPool::merge_proofs(TaskId task, std::vector<Proof> proofs, ProofCallback on_done) {
   if (proofs.size() == 1) return on_done(std::move(proofs.front()));
   const size_t proof_size = context_.chain->genesis.proof_profile.proof_size;
-  if (proofs.size() <= std::clamp<size_t>(job_input_size_max / proof_size, 2, job_proof_count_max)) {
+  if (proofs.size() <= std::clamp<size_t>(job_input_size_max / proof_size, 2, costs_.get_job_proof_count_max())) {
     return submit_job(task, MergeInput{std::move(proofs)}, 1, std::move(on_done));
   }
   const std::vector<ProofCallback> callbacks = merge_results(task, 2, std::move(on_done));
@@ -149,7 +150,9 @@ std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
   // The links to the other provers of this failure domain carry no witnesses.
   const auto get_distance = [&](uint32_t index) {
     const bool is_merge = job.size.transaction_count == 0;
-    if (provers_[index].is_owned) return is_merge && sum_dispatched_sizes(index) >= congested_size_min ? 2 : 0;
+    // A slow merge would delay the jobs of the other prover's owner by far more than it saves.
+    const bool may_detour = is_merge && costs_.get_merged_child_cost() <= congestion_delay;
+    if (provers_[index].is_owned) return may_detour && sum_dispatched_sizes(index) >= congested_size_min ? 2 : 0;
     const auto domain = membership.producers[membership.provers[index].home_producer].failure_domain;
     return is_merge && domain == membership.producers[context_.self_index].failure_domain ? 1 : 3;
   };
@@ -243,6 +246,16 @@ void ProverPool::update_ownership() {
   }
 }
 
+void ProverPool::update_costs() {
+  std::vector<uint32_t> thread_counts;
+  for (const Prover& prover : provers_) {
+    if (prover.thread_count > 0) thread_counts.push_back(prover.thread_count);
+  }
+  if (thread_counts.empty()) return;
+  std::ranges::sort(thread_counts);
+  costs_.set_prover_thread_count(thread_counts[(thread_counts.size() - 1) / 2]);
+}
+
 void ProverPool::handle_tick() {
   update_ownership();
   tracker_.handle_tick(list_owned_provers());
@@ -260,6 +273,7 @@ Status ProverPool::handle_message(uint32_t prover_index, ByteSpan message) {
   PROOFLEDGER_RETURN_IF_ERROR(response);
   if (const auto* capacity = std::get_if<ProverCapacity>(&*response)) {
     provers_[prover_index].thread_count = std::min(capacity->thread_count, prover_thread_count_max);
+    update_costs();
     update_ownership();
     dispatch_jobs();
   } else {

@@ -22,12 +22,13 @@ inline constexpr size_t job_input_size_max = message_size_max / 2;
 /// and precedes it. The producers of the home's failure domain come first.
 class ProverPool {
  public:
-  ProverPool(const HolderContext& context, const CostModel& costs);
+  /// Keeps `costs` informed of the threads of the median prover.
+  ProverPool(const HolderContext& context, CostModel& costs);
 
   /// Cancels all jobs. Jobs for blocks of earlier epochs are ignored from now on.
   void start_epoch();
   TaskId create_task() { return ++task_count_; }
-  /// Divides `segment_count` segments into jobs that each fit the threads of one prover, and returns their sizes.
+  /// Divides `segment_count` segments into jobs that each fit the slots of one prover, and returns their sizes.
   std::vector<uint32_t> plan_jobs(uint32_t segment_count, uint32_t segment_size) const;
   /// Calls `on_done` later, unless the task is cancelled first. An error means that the input is invalid.
   void submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done);
@@ -84,6 +85,7 @@ class ProverPool {
 
   bool is_owner(uint32_t prover_index) const;
   void update_ownership();
+  void update_costs();
   std::vector<uint32_t> list_owned_provers() const;
   std::vector<uint32_t> list_preferred_provers() const;
   uint32_t count_threads(const std::vector<uint32_t>& prover_indexes) const;
@@ -108,7 +110,7 @@ class ProverPool {
   void finish_job(JobIterator job, Result<Proof> result);
 
   const HolderContext& context_;
-  const CostModel& costs_;
+  CostModel& costs_;
   EpochVerifier verifier_;
   JobQueue& verify_queue_;
   std::vector<Prover> provers_;

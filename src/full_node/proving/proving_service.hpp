@@ -13,7 +13,7 @@ class ProvingService {
  public:
   struct Dependencies {
     const HolderContext& context;
-    const CostModel& costs;
+    CostModel& costs;
     const ProofVerifier& verifier;
     Pipeline& pipeline;
     const CustodyTracker& custody;

@@ -53,7 +53,7 @@ Status validate_currencies(const std::vector<Currency>& currencies, const ErrorC
 }
 
 Result<ProofProfile> find_proof_profile(std::string_view name) {
-  const std::array<ProofProfile, 3> profiles{{
+  const std::array<ProofProfile, 4> profiles{{
       {.name = "dev", .transfer_cpu_us = 100, .merged_child_cpu_us = 200, .proof_size = 1024},
       {.name = "reference", .transfer_cpu_us = 1000, .merged_child_cpu_us = 2000, .proof_size = 1024},
       {.name = "stark",
@@ -61,10 +61,16 @@ Result<ProofProfile> find_proof_profile(std::string_view name) {
        .merged_child_cpu_us = 5'000'000,
        .proof_size = 256 * 1024,
        .verify_cpu_us = 10'000},
+      // journal/decisions/proving/parallel-proofs.md derives these costs.
+      {.name = "whir",
+       .transfer_cpu_us = 21'400,
+       .merged_child_cpu_us = 6'160'000,
+       .proof_size = 223 * 1024,
+       .verify_cpu_us = 10'000},
   }};
   const auto* profile = std::ranges::find(profiles, name, &ProofProfile::name);
   if (profile == profiles.end()) {
-    return make_error("proof_profile_unknown", "proof profile is \"{}\", expected dev, reference or stark", name);
+    return make_error("proof_profile_unknown", "proof profile is \"{}\", expected dev, reference, stark or whir", name);
   }
   return *profile;
 }

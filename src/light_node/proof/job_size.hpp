@@ -25,6 +25,16 @@ inline Duration compute_merged_child_cost(const ProofProfile& profile) {
   return std::max(Duration(profile.merged_child_cpu_us), proving_cost_min);
 }
 
+/// Returns how many threads share each proof on a prover with `thread_count` threads, which it divides into equal
+/// *slots*. Only slow proofs are shared: the fast ones are mostly sequential checks.
+inline uint32_t compute_slot_width(const ProofProfile& profile, uint32_t thread_count) {
+  constexpr Duration shared_child_cost_min = 1s;
+  // The cores of the machine on which the costs of the profile "whir" were measured.
+  constexpr uint32_t slot_width_max = 16;
+  if (compute_merged_child_cost(profile) < shared_child_cost_min || thread_count == 0) return 1;
+  return thread_count / ((thread_count + slot_width_max - 1) / slot_width_max);
+}
+
 /// Returns the most transactions in a segment. Segments are not preempted, so a prover refuses a longer one.
 inline uint32_t compute_segment_size_max(const ProofProfile& profile) {
   // With a backlog of shorter segments, a producer would handle too many messages.

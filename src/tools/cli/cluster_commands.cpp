@@ -176,7 +176,7 @@ void add_creation_options(CLI::App& command, ClusterRequest& request) {
       ->type_name("CODE:N");
   add_account_mode_option(command, request.account_mode);
   command.add_option("--proof-profile", request.proof_profile, "Cost and size of proofs (default: dev)")
-      ->check(CLI::IsMember({"dev", "reference", "stark"}));
+      ->check(CLI::IsMember({"dev", "reference", "stark", "whir"}));
   command.add_option("--link-profile", request.link_profile, "Emulated links of the validators (default: none)")
       ->check(CLI::IsMember({"none", "home"}));
   command

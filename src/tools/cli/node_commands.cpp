@@ -134,7 +134,7 @@ void add_assembly_command(CommandLine& command_line) {
       ->required();
   add_account_mode_option(command, options->parts.account_mode);
   command.add_option("--proof-profile", options->proof_profile, "Cost and size of proofs (default: reference)")
-      ->check(CLI::IsMember({"dev", "reference", "stark"}));
+      ->check(CLI::IsMember({"dev", "reference", "stark", "whir"}));
   command
       .add_option("--output-directory", options->output_directory,
                   "Receives the public genesis. The accounts go to DIR-private.")

@@ -39,6 +39,7 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--rate", options.transfers_per_second, "Transfers per second");
   app.add_option("--duration-ms", duration_ms, "Measured interval")->check(CLI::Range(100, 600'000));
   app.add_option("--warm-up-ms", warm_up_ms, "Load before the measured interval")->check(CLI::Range(1, 600'000));
+  app.add_option("--provers", options.prover_count, "Provers")->check(CLI::Range(16, 1024));
   app.add_option("--prover-threads", options.prover_thread_count, "Threads of each prover")->check(CLI::Range(1, 1024));
   app.add_option("--segment-size", producer.segment_size, "Most transfers in a segment; 0 is the default")
       ->check(CLI::Range(0, 4096));
@@ -48,7 +49,7 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--tail-memory-max-mib", producer.tail_memory_max_mib, "Memory budget of the derived limit");
   app.add_option("--fault", fault_name, "Fault to inject")->check(CLI::IsMember(faults));
   app.add_option("--profile", options.profile_name, "Proof profile")
-      ->check(CLI::IsMember({"dev", "reference", "stark"}));
+      ->check(CLI::IsMember({"dev", "reference", "stark", "whir"}));
   app.add_option("--validator-latency-ms", validator_latency_ms, "One-way latency of validators")
       ->check(CLI::Range(10, 1000));
   app.add_flag("--relays", options.has_relays, "Pace proofs as for 4,000 validators");

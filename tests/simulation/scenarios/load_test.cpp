@@ -107,7 +107,7 @@ TEST_P(ProofProfileTest, FinalizesWithoutViewChange) {
   EXPECT_EQ(cluster.get_view(), view);
 }
 
-INSTANTIATE_TEST_SUITE_P(Profiles, ProofProfileTest, testing::Values("dev", "reference", "stark"),
+INSTANTIATE_TEST_SUITE_P(Profiles, ProofProfileTest, testing::Values("dev", "reference", "stark", "whir"),
                          [](const auto& parameter) { return parameter.param; });
 
 }  // namespace

@@ -109,6 +109,8 @@ TEST(ProvingBacklogTest, SlowMergesKeepUpWithBlocksThatOutpaceProposals) {
 
 TEST(ProvingBacklogTest, TailGrowsWithSlowProofsUpToTheMemoryBudget) {
   ClusterOptions options{.chain = {.proof_profile = find_proof_profile("stark").value()}};
+  // Threads that share a proof would empty the tail between two blocks.
+  options.settings.prover.thread_count = 1;
   options.settings.producer.tail_memory_max_mib = 1;
   options.settings.producer.derived_tail_size_min = 400;
   SimulatedCluster cluster(options);

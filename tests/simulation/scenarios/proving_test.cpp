@@ -43,5 +43,19 @@ TEST(ProvingTest, BacklogKeepsAllProversBusyWhenTheLeaderDies) {
   EXPECT_LT(report.repeated_core_seconds, 10);
 }
 
+// A tenth of the peak, with blocks and provers in proportion. On one thread, each segment alone would take 49 s.
+TEST(ProvingTest, SharedProofsOfARealProverAreFinalWithin15Seconds) {
+  const auto report = run_proving_benchmark({.scale = 256,
+                                             .transfers_per_second = 15'000,
+                                             .prover_count = 48,
+                                             .prover_thread_count = 16,
+                                             .warm_up_duration = 10s,
+                                             .sample_interval = 20ms,
+                                             .duration = 20s,
+                                             .profile_name = "whir",
+                                             .producer = {.segment_size = 4096, .block_size_max = 6144}});
+  EXPECT_LT(report.finality_p99_ms, 15'000);
+}
+
 }  // namespace
 }  // namespace proofledger
