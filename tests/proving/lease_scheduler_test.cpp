@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "proving/proving_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -94,8 +93,7 @@ TEST_F(LeaseSchedulerTest, RepeatsTheLeaseOfALesseeThatLagsBehindMostProducers) 
   run_for(90ms);
   for (const uint32_t index : {0, 1, 2}) peers.raise_durable_height(index, 2);
   scheduler.update(0);
-  expect_known_failure("the lease of a lagging lessee is repeated after over 90 ms",
-                       [&] { EXPECT_GT(scheduler.get_repeated_transaction_count(), 0); });
+  EXPECT_GT(scheduler.get_repeated_transaction_count(), 0);
 }
 
 TEST_F(LeaseSchedulerTest, RenewsInheritedLeasesWithoutBlamingTheirLessees) {
@@ -169,9 +167,9 @@ class SlowLesseeTest : public LeaseSchedulerTest {
 };
 
 TEST_F(SlowLesseeTest, GetsSmallerSegments) {
-  deliver_leases(25ms, 40);
+  deliver_leases(9ms, 40);
   ASSERT_EQ(schedule_block(2000).size(), 4);
-  EXPECT_NEAR(find_lease(1).segment_size - find_lease(0).segment_size, 13, 2);
+  EXPECT_NEAR(find_lease(1).segment_size - find_lease(0).segment_size, 8, 2);
 }
 
 TEST_F(SlowLesseeTest, GetsNoShareButIsProbedWithADuplicate) {

@@ -1,7 +1,6 @@
 #include "proving/prover_pool.hpp"
 
 #include "proving/holder_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -127,8 +126,7 @@ TEST_F(ProverPoolTest, RepeatsTheJobsOfASilentProverAndReportsEachProofOnce) {
   run_for(60ms);
   EXPECT_EQ(answer_jobs(4), 4U);
   run_for(50ms);
-  expect_known_failure("the jobs of a silent prover are repeated after over 110 ms",
-                       [&] { EXPECT_EQ(pool.get_repeated_job_count(), 4U); });
+  EXPECT_EQ(pool.get_repeated_job_count(), 4U);
   run_for(22ms);
   EXPECT_EQ(pool.get_repeated_job_count(), 4U);
   EXPECT_EQ(pool.count_preferred_threads(), 4U);

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/simulator.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -88,6 +87,22 @@ TEST_F(WorkerTrackerTest, StallOfAllWorkersOrOfTheCallerMakesNobodyLate) {
   for (const uint32_t index : all_indexes) EXPECT_FALSE(tracker.is_late(index));
 }
 
+TEST_F(WorkerTrackerTest, OnlyATimelyResultOfAnotherWorkerShortensTheTimeoutOfASilentOne) {
+  const auto is_late_after_130_ms = [&](uint32_t silent_index, Duration result_duration) {
+    run_for(10ms);
+    const auto silent_id = tracker.add_assignment(silent_index, estimate);
+    const auto finished_id = tracker.add_assignment(3, estimate);
+    run_for(result_duration);
+    tracker.mark_overtaken_assignments(finished_id);
+    tracker.finish_assignment(finished_id);
+    run_for(140ms - result_duration);
+    tracker.cancel_assignment(silent_id);
+    return tracker.is_late(silent_index);
+  };
+  EXPECT_TRUE(is_late_after_130_ms(0, 50ms));
+  EXPECT_FALSE(is_late_after_130_ms(1, 120ms));
+}
+
 TEST_F(WorkerTrackerTest, LateWorkerRecoversOnlyByATimelyProbe) {
   complete_work({0}, 10s);
   run_for(1min);
@@ -114,8 +129,7 @@ TEST_F(WorkerTrackerTest, ErraticWorkerCountsAsSlowerThanASteadyOneWithTheSameMe
   for (int count = 0; count < 50; ++count) record_sample(0, 100ms, 50ms);
   for (int count = 0; count < 50; ++count) record_sample(1, count % 2 == 0 ? 140ms : 60ms, 50ms);
   const Duration margin = tracker.estimate_delay(1, estimate.duration) - tracker.estimate_delay(0, estimate.duration);
-  EXPECT_GT(margin, 10ms);
-  expect_known_failure("a deviation of 40 ms adds under 20 ms to a worker's delay", [&] { EXPECT_GT(margin, 20ms); });
+  EXPECT_GT(margin, 20ms);
 }
 
 TEST_F(WorkerTrackerTest, DelayDecaysWithinThreeRareSamples) {

@@ -109,12 +109,26 @@ Duration LeaseScheduler::estimate_catch_up_time(uint32_t producer_index, Height 
   return std::chrono::duration_cast<Duration>(catch_up_cost * static_cast<int64_t>(count));
 }
 
+bool LeaseScheduler::is_lessee_lagging(Height height, const LeaseTable::Record& record) const {
+  const HolderContext& holder = context_.holder;
+  const auto get_durable_height = [&](uint32_t index) { return holder.peers.get_status(index).durable_height; };
+  const uint32_t lessee_index = record.lease.producer_index;
+  if (lessee_index == holder.self_index || get_durable_height(lessee_index) >= height ||
+      !table_.get_lessees().is_past_due(record.assignment)) {
+    return false;
+  }
+  const auto& indexes = holder.chain->leader_candidates;
+  return 2 * std::ranges::count_if(indexes, [&](uint32_t index) { return get_durable_height(index) > height; }) >
+         std::ssize(indexes);
+}
+
 void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest,
                                           std::vector<Lease>& leases) {
   const BlockKey key = block.get_key();
   const auto should_repeat = [&](std::optional<uint32_t> target_index) {
     return std::ranges::all_of(table_.get_records(key), [&](const LeaseTable::Record& record) {
-      return record.lease.range != range || table_.get_lessees().should_repeat(record.assignment, target_index);
+      return record.lease.range != range || table_.get_lessees().should_repeat(record.assignment, target_index) ||
+             (is_oldest && is_lessee_lagging(key.height, record));
     });
   };
   if (!should_repeat(std::nullopt) || is_waiting_cheaper(key, range)) return;

@@ -34,7 +34,10 @@ class LeaseScheduler {
   bool is_waiting_cheaper(const BlockKey& block, const ProofRange& range) const;
   /// Returns how long a lagging producer needs before it can start on the block at `height`.
   Duration estimate_catch_up_time(uint32_t producer_index, Height height) const;
-  /// Repeats the leases of `range` if all their lessees are late.
+  /// Returns true if the lease is past due and its lessee has not stored the block at `height`, while most candidates
+  /// have stored the next one.
+  bool is_lessee_lagging(Height height, const LeaseTable::Record& record) const;
+  /// Repeats the leases of `range` if all their lessees are late or lagging.
   void repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest, std::vector<Lease>& leases);
   /// Returns a lease of the first transactions of `gap`, with at most one segment for each of the candidate's threads.
   Lease copy_lease(Height height, const ProofRange& range, const Candidate& candidate) const;

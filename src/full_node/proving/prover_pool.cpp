@@ -349,6 +349,7 @@ void ProverPool::handle_verified_result(uint32_t prover_index, uint64_t job_id, 
   std::vector<Dispatch>& dispatches = job->second.dispatches;
   if (const auto dispatch = std::ranges::find(dispatches, prover_index, &Dispatch::prover_index);
       dispatch != dispatches.end()) {
+    tracker_.mark_overtaken_assignments(dispatch->assignment);
     tracker_.finish_assignment(dispatch->assignment);
     dispatches.erase(dispatch);
   }

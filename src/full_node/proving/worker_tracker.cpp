@@ -8,6 +8,7 @@ namespace {
 
 /// Messages and witnesses add about this much to any work.
 constexpr Duration overhead_duration = 20ms;
+constexpr Duration overhead_noise_max = 5ms;
 constexpr Duration timeout_margin = 20ms;
 /// A stall of most workers at once is probably the caller's own, so it extends the timeouts, by at most this much.
 constexpr Duration common_stall_max = 400ms;
@@ -58,6 +59,19 @@ void WorkerTracker::finish_assignment(AssignmentId id) {
   cancel_assignment(id);
 }
 
+void WorkerTracker::mark_overtaken_assignments(AssignmentId finished_id) {
+  const Assignment& finished = workers_[finished_id.worker_index].assignments.at(finished_id.sequence);
+  for (Worker& worker : workers_) {
+    if (worker.assignments.empty()) continue;
+    Assignment& oldest = worker.assignments.begin()->second;
+    // The shortened timeout leaves at least timeout_margin after this result.
+    oldest.is_overtaken |=
+        worker.sample_time < oldest.start_time && oldest.start_time <= finished.start_time &&
+        oldest.expected_duration <= finished.expected_duration &&
+        scheduler_.get_time() - oldest.start_time <= get_timeout(oldest.expected_duration) - 2 * timeout_margin;
+  }
+}
+
 void WorkerTracker::cancel_assignment(AssignmentId id) {
   Worker& worker = workers_[id.worker_index];
   worker.assignments.erase(id.sequence);
@@ -73,14 +87,19 @@ void WorkerTracker::record_result(Worker& worker, const Assignment& assignment) 
   const TimePoint now = scheduler_.get_time();
   // One pause must not outweigh the following samples.
   const double error = std::min(assignment.compute_slowdown(now), 4 * worker.slowdown) - worker.slowdown;
-  // A block waits for its slowest worker, so slow samples count double. Rare samples, such as probes, count more.
+  // A block waits for its slowest worker, so slow samples count fourfold. Rare samples, such as probes, count more.
   const double age_weight =
       std::chrono::duration<double>(now - std::exchange(worker.sample_time, now)) / probe_interval_min;
-  worker.slowdown += error * std::clamp(age_weight, error > 0 ? 1.0 / 4 : 1.0 / 8, 3.0 / 4);
+  worker.slowdown += error * std::clamp(age_weight, error > 0 ? 1.0 / 2 : 1.0 / 8, 3.0 / 4);
+  const double overhead_share =
+      std::chrono::duration<double>(now - assignment.start_time - assignment.expected_duration) / overhead_duration;
+  worker.overhead_share +=
+      (std::clamp(overhead_share, 0.0, 1.0) - worker.overhead_share) * std::clamp(age_weight, 1.0 / 8, 3.0 / 4);
   if (worker.is_late && assignment.start_time >= worker.change_time && !exceeds_timeout(worker, assignment, now)) {
     worker.is_late = false;
     worker.change_time = now;
     worker.slowdown = assignment.compute_slowdown(now);
+    worker.overhead_share = median_overhead_share_;
   }
   worker.current_slowdown = worker.slowdown;
 }
@@ -108,6 +127,7 @@ void WorkerTracker::handle_tick(std::span<const uint32_t> peer_indexes) {
   }
   median_slowdown_ = compute_median(peer_indexes, &Worker::slowdown);
   median_current_slowdown_ = compute_median(peer_indexes, &Worker::current_slowdown);
+  median_overhead_share_ = compute_median(peer_indexes, &Worker::overhead_share);
   for (uint32_t index = 0; index < workers_.size(); ++index) {
     for (auto& [sequence, assignment] : workers_[index].assignments) {
       if (assignment.is_overdue || !exceeds_timeout(workers_[index], assignment, time)) continue;
@@ -120,9 +140,16 @@ void WorkerTracker::handle_tick(std::span<const uint32_t> peer_indexes) {
 bool WorkerTracker::exceeds_timeout(const Worker& worker, const Assignment& assignment, TimePoint time) const {
   const double slowdown = std::clamp(worker.slowdown, median_slowdown_, tolerated_ratio_max * median_slowdown_);
   const Duration timeout = compute_timeout(assignment.expected_duration, slowdown);
+  if (assignment.is_overtaken && worker.sample_time < assignment.start_time)
+    return time - assignment.start_time > timeout - timeout_margin;
   return time - assignment.start_time >
          std::clamp(compute_timeout(assignment.expected_duration, median_current_slowdown_), timeout,
                     timeout + common_stall_max);
+}
+
+bool WorkerTracker::is_past_due(AssignmentId id) const {
+  const Assignment& assignment = workers_[id.worker_index].assignments.at(id.sequence);
+  return assignment.compute_slowdown(tick_time_) > median_slowdown_;
 }
 
 Duration WorkerTracker::get_timeout(Duration expected_duration) const {
@@ -146,7 +173,10 @@ void WorkerTracker::set_probe_required(uint32_t worker_index, bool is_required) 
 
 void WorkerTracker::reset_workers() {
   for (Worker& worker : workers_) {
-    worker = {.slowdown = worker.slowdown, .current_slowdown = worker.slowdown, .sample_time = worker.sample_time};
+    worker = {.slowdown = worker.slowdown,
+              .overhead_share = worker.overhead_share,
+              .current_slowdown = worker.slowdown,
+              .sample_time = worker.sample_time};
   }
 }
 
@@ -170,8 +200,17 @@ Duration WorkerTracker::estimate_delay(uint32_t worker_index, Duration duration)
 // The fastest workers get no larger shares than the median, which would keep their threads busy into the next block.
 Duration WorkerTracker::estimate_excess_delay(uint32_t worker_index, Duration duration) const {
   const double slowdown = workers_[worker_index].current_slowdown;
-  if (slowdown <= noise_ratio * median_current_slowdown_) return {};
-  return scale_duration(duration, (slowdown / median_current_slowdown_) - 1);
+  const Duration overhead = get_excess_overhead(workers_[worker_index]);
+  if (slowdown <= noise_ratio * median_current_slowdown_) return overhead;
+  return overhead + scale_duration(duration, (slowdown / median_current_slowdown_) - 1);
+}
+
+// It is too short to be worth a probe, so it expires, and real work measures it again.
+Duration WorkerTracker::get_excess_overhead(const Worker& worker) const {
+  if (scheduler_.get_time() - worker.sample_time > probe_interval_min) return {};
+  const auto excess =
+      std::chrono::round<Duration>(overhead_duration * (worker.overhead_share - median_overhead_share_));
+  return excess > overhead_noise_max ? excess : Duration();
 }
 
 // If most workers are slower than the profile, their queue times expire before their queues do. Slowdowns lag behind

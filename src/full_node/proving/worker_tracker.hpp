@@ -22,10 +22,13 @@ class WorkerTracker {
   WorkerTracker(const Scheduler& scheduler, size_t worker_count) : scheduler_(scheduler), workers_(worker_count) {}
 
   void set_worker_count(size_t worker_count) { workers_.resize(worker_count); }
-  /// The timeout starts after `grace_period`.
+  /// The timeout starts after `grace_period`, which does not count as the worker's delay.
   AssignmentId add_assignment(uint32_t worker_index, const WorkEstimate& estimate, Duration grace_period = {});
   /// Records that the worker has delivered a valid result.
   void finish_assignment(AssignmentId id);
+  /// For workers that wait for no input but their assignments. Shortens the timeouts of those that have been silent
+  /// since before the assignment `finished_id` started, whose result has arrived. Call it before finish_assignment().
+  void mark_overtaken_assignments(AssignmentId finished_id);
   void cancel_assignment(AssignmentId id);
   /// Marks the workers with overdue assignments as late. The median is that of `peer_indexes`.
   void handle_tick(std::span<const uint32_t> peer_indexes);
@@ -42,6 +45,8 @@ class WorkerTracker {
   /// Returns true if the assignment is overdue, or if its worker is late and the one at `target_index` is not. Nothing
   /// stands for any worker that is not late.
   bool should_repeat(AssignmentId id, std::optional<uint32_t> target_index) const;
+  /// Returns true if the median worker would have finished the assignment by now.
+  bool is_past_due(AssignmentId id) const;
   Duration get_timeout(Duration expected_duration) const;
   /// Returns how long new work would wait for the worker's threads.
   Duration estimate_queue_time(uint32_t worker_index) const;
@@ -66,6 +71,8 @@ class WorkerTracker {
     Duration expected_duration{};
     Duration busy_time{};
     bool is_overdue = false;
+    /// Its worker is silent, while another has finished later and longer work in time. So no common stall delays it.
+    bool is_overtaken = false;
 
     /// Returns the slowdown that a result at `time` would show.
     double compute_slowdown(TimePoint time) const;
@@ -75,6 +82,8 @@ class WorkerTracker {
     std::optional<std::pair<uint64_t, Assignment>> probe;
     TimePoint busy_until;
     double slowdown = 1;
+    /// The moving average of the part of the allowance for overhead that it uses, which `slowdown` ignores.
+    double overhead_share = 0;
     /// At least `slowdown`, and what the unfinished assignments showed at the last tick.
     double current_slowdown = 1;
     TimePoint sample_time;
@@ -86,6 +95,7 @@ class WorkerTracker {
   };
 
   void record_result(Worker& worker, const Assignment& assignment);
+  Duration get_excess_overhead(const Worker& worker) const;
   bool exceeds_timeout(const Worker& worker, const Assignment& assignment, TimePoint time) const;
   double compute_median(std::span<const uint32_t> peer_indexes, double Worker::* value) const;
   void postpone_probe(Worker& worker, Duration duration) const;
@@ -95,6 +105,7 @@ class WorkerTracker {
   uint64_t assignment_count_ = 0;
   double median_slowdown_ = 1;
   double median_current_slowdown_ = 1;
+  double median_overhead_share_ = 0;
   TimePoint tick_time_;
 };
 
