@@ -1,5 +1,7 @@
 # The limit of the tail
 
+> Later: [Shared proofs](parallel-proofs.md) shorten the time to finality.
+
 2027-01-08.
 
 ## Problem
