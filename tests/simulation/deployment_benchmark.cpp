@@ -69,7 +69,7 @@ void DeploymentBenchmark::stop_offline_validators() {
     SimulatedHost& host = get_simulator().get_host(make_validator_id(index));
     hosts.emplace(std::pair(host.settings.site != options_.offline_site, random.draw_uint64()), &host);
   }
-  for (auto host = hosts.begin(); hosts.size() * 100 > (100 - options_.offline_percent) * options_.validator_count;
+  for (auto host = hosts.begin(); hosts.size() * 100 > (100UL - options_.offline_percent) * options_.validator_count;
        host = hosts.erase(host)) {
     host->second->crash();
   }
