@@ -158,7 +158,7 @@ TEST_F(HttpSubscriptionTest, RefusesTheCursorOfAnotherChainAndAnAccountOutOfScop
   subscribe({{"limit", "1"}});
   commit_block({make_next_transfer(0, 1)});
   std::vector<unsigned> statuses;
-  for (const Subscriber& subscriber : subscribers) statuses.push_back(subscriber.status);
+  std::ranges::transform(subscribers, std::back_inserter(statuses), &Subscriber::status);
   EXPECT_THAT(statuses, ElementsAre(400, 404, 403, 400));
   EXPECT_EQ(get_status_number("ingress_outcome_watchers"), 0);
 }
@@ -174,9 +174,9 @@ TEST_F(HttpSubscriptionTest, SlowAndLateReadersGetEachOutcomeOfTheirTokensOnce) 
   run_for();
   subscribers[2].is_paused = subscribers[3].is_paused = true;
   for (int block_index = 0; block_index < 80; ++block_index) {
-    std::vector<Transaction> transfers;
-    for (AccountId index = 0; index < (block_index == 5 ? 2000 : 7); ++index) {
-      transfers.push_back(make_next_transfer(index % 5, (index + 2) % 5));
+    std::vector<Transaction> transfers(block_index == 5 ? 2000 : 7);
+    for (AccountId index = 0; index < transfers.size(); ++index) {
+      transfers[index] = make_next_transfer(index % 5, (index + 2) % 5);
     }
     commit_block(transfers);
     if (block_index == 40) add_subscribers();

@@ -104,6 +104,7 @@ void BlockFeed::report_missed_blocks(Height last_height) {
                      [this, last_height] {
                        reported_block_.reset();
                        std::vector<WatcherId> ids;
+                       ids.reserve(watchers_.size());
                        for (const auto& entry : watchers_) ids.push_back(entry.first);
                        for (const WatcherId id : ids) send_notice(id, {.height = last_height});
                      });

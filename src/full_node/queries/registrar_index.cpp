@@ -141,14 +141,15 @@ void RegistrarIndex::read_history(Tracker& tracker, Height last_height) {
         read_next_openings(history, {reader_.get_timestamps(), clocks}, scope.account_id, last_height, openings));
     return openings;
   };
-  const auto add_openings = [this, &tracker, last_height](const Result<Openings>& openings) {
+  const auto add_openings = [this, &tracker, last_height](Result<Openings> openings) {
     if (!openings) {
       tracker.read_error = make_read_error(tracker.height + 1, openings.error());
       return retry_later(tracker);
     }
     tracker.read_error.reset();
-    for (const AccountRange& range : openings->ranges) tracker.accounts->append_range(range);
-    tracker.height = openings->height;
+    const Openings added = std::move(*openings);
+    for (const AccountRange& range : added.ranges) tracker.accounts->append_range(range);
+    tracker.height = added.height;
     if (tracker.height < last_height) return read_history(tracker, last_height);
     for (const AccountId account_id : tracker.queued_accounts) tracker.accounts->append_range({account_id, account_id});
     tracker.height = tracker.queued_height;
