@@ -55,3 +55,17 @@ Clients accept a permanent refusal from two endpoints. Two replicas could repeat
 
 Halting would need an operator at every replica after a restore. Erasing could destroy the last copy of the lost blocks. The replica starts a
 new directory, which also makes the switch one atomic write.
+
+## Cost for the write path
+
+Four producers, 4 validators, 10,000 wallets, 1 µs of proving, and 10,000 transfers a second for 8 s. The three cases ran alternately, three times, on a
+shared 32-core machine with a load average above 30, so the latencies are noisy. Every transfer got its receipt.
+
+| Replicas | Clients connect to | CPU of a producer's protocol thread, ms | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 0 | Producers | 1,333; 1,316; 1,204 | 104; 103; 110 | 135; 132; 141 |
+| 4 | Producers | 1,367; 1,359; 1,234 | 105; 106; 108 | 172; 136; 143 |
+| 4 | Replicas | 1,237; 1,212; 1,240 | 111; 119; 111 | 141; 153; 142 |
+
+Four followers add about 3% to the protocol thread. Not measured: the peak rate, more replicas, and replicas under read load. Each replica's reads
+cost every holder up to 200 reports and 100 signatures a second.

@@ -13,7 +13,7 @@ MUTATIONS = [
     Mutation("replica-ahead-of-holders", CHAINS, "holders_[index].common_height >= holders_[index].required_height",
              "true", [make_scenario("ReplicaTest.ReplicaAheadOfRestoredHoldersRefuses")]),
     Mutation("replica-conflict-quorum", CHAINS, "if (heights.size() < read_count) return std::nullopt;",
-             "if (heights.empty()) return std::nullopt; heights.resize(read_count, heights.front());",
+             "if (heights.empty()) return std::nullopt;\n  heights.resize(read_count, heights.front());",
              [make_scenario("ReplicaSourceTest.OneHoldersOtherHashesAbandonNoChain")]),
     Mutation("replica-answers-when-cut-off", "src/full_node/replica/replica_node.hpp", " && freshness_.is_fresh()", "",
              [make_scenario("ReplicaTest.CutOffReplicaRefusesEvenReceipts")]),
