@@ -14,25 +14,33 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [client-chain-guard](decisions/clients/client-chain-guard.md): A client uses a connection only after it has shown the client's newest header
 - [client-idempotency-keys](decisions/clients/client-idempotency-keys.md): One stateless payer for one key or a million
 - [client-retries](decisions/clients/client-retries.md): When to resend or hedge a transaction
+- [confirmed-statements](decisions/clients/confirmed-statements.md): A statement needs two producers
 - [cursors-after-restores](decisions/clients/cursors-after-restores.md): Cursors and completeness after a restore
 - [http-batches](decisions/clients/http-batches.md): Batches and the outcome stream over HTTP
+- [http-connections](decisions/clients/http-connections.md): Tens of thousands of HTTPS connections
 - [http-last-attempt](decisions/clients/http-last-attempt.md): What an HTTP submission of a failed attempt reports
 - [import-matching](decisions/clients/import-matching.md): Matching old payments to keys
+- [outcome-push](decisions/clients/outcome-push.md): Pushing outcomes to subscribers
 - [payout-by-ids](decisions/clients/payout-by-ids.md): Payouts by ids and control values
 - [payout-csv](decisions/clients/payout-csv.md): Reading spreadsheets without guessing
 - [payout-exactly-once](decisions/clients/payout-exactly-once.md): A payout log in the wallet's own nonces
 - [payout-repeats](decisions/clients/payout-repeats.md): Telling a new payment from an edited repeat
+- [read-challenges](decisions/clients/read-challenges.md): Holders sign the client's challenge
+- [replicas](decisions/clients/replicas.md): Replicas
 - [sdk-chain-head](decisions/clients/sdk-chain-head.md): The SDK follows one verified head
 - [sdk-complete-history](decisions/clients/sdk-complete-history.md): Streams and statements of the SDK detect omissions
 - [sdk-idempotency-store](decisions/clients/sdk-idempotency-store.md): Binding a caller's key to a nonce, and fencing other stores
 - [sdk-stateless-wallet](decisions/clients/sdk-stateless-wallet.md): The SDK's wallet keeps no state
 - [sdk-verification](decisions/clients/sdk-verification.md): The cost of verifying receipts in JavaScript
+- [token-distribution](decisions/clients/token-distribution.md): Distributing tokens, and the wallets of a registrar
 
 ## decisions/consensus
 
 - [consensus](decisions/consensus/consensus.md): Two vote rounds, a stable leader, and how a restarted validator rejoins
+- [custody-generations](decisions/consensus/custody-generations.md): Custody certificates name the generation
 - [generations](decisions/consensus/generations.md): Generations: the interval between a lossy recovery and its declaration
 - [halt-recovery](decisions/consensus/halt-recovery.md): Resuming after a third of the voting records is lost
+- [locks-without-proofs](decisions/consensus/locks-without-proofs.md): Locks without proofs: validators claim them
 - [lost-addresses](decisions/consensus/lost-addresses.md): Lost addresses: retire kept wallets, and suspend openings
 - [model-checking](decisions/consensus/model-checking.md): Keeping the search exhaustive, and the two faults that it found
 - [overlap](decisions/consensus/overlap.md): Running the first vote round while the block is proven
@@ -56,6 +64,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [genesis-keys](decisions/ledger/genesis-keys.md): Deriving 40 million development keys
 - [nonce-tree](decisions/ledger/nonce-tree.md): A trie of bitmap pages, without the limit of 1,024 gaps
 - [nonces](decisions/ledger/nonces.md): Single-use nonces in any order
+- [proof-serving](decisions/ledger/proof-serving.md): Serving balances with proofs
 - [rules-version-2](decisions/ledger/rules-version-2.md): Versioned rules, salted accounts and key validity
 - [rules-version-3](decisions/ledger/rules-version-3.md): Execution rules, version 3
 - [signatures](decisions/ledger/signatures.md): Ed25519 with AVX-512
@@ -70,6 +79,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/network
 
+- [aggregators](decisions/network/aggregators.md): Aggregators
 - [fan-out](decisions/network/fan-out.md): Relays against direct links, and overlapping aggregates
 - [transport](decisions/network/transport.md): TLS, simultaneous dials and home link emulation
 - [vote-hubs](decisions/network/vote-hubs.md): Returning votes through the fastest relays
@@ -85,6 +95,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/ordering
 
+- [admission-credits](decisions/ordering/admission-credits.md): Admission: credits from each stage's queue time
 - [admission-pacing](decisions/ordering/admission-pacing.md): Overload: pace the lanes
 - [admission](decisions/ordering/admission.md): Overload: a measured window, and light senders first
 - [availability](decisions/ordering/availability.md): Lanes, and one custody certificate for each block
@@ -99,11 +110,14 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## decisions/proving
 
 - [lateness](decisions/proving/lateness.md): One rule for late provers and lessees
+- [parallel-proofs](decisions/proving/parallel-proofs.md): Several threads on one proof
 - [proof-scheduling](decisions/proving/proof-scheduling.md): Leases of contiguous ranges
 - [proof-soundness](decisions/proving/proof-soundness.md): A stand-in that fails where a real proof system would
 - [prover-jobs](decisions/proving/prover-jobs.md): One witness and one job for each prover
+- [range-pipelining](decisions/proving/range-pipelining.md): Why execution is not pipelined by range
 - [segment-size](decisions/proving/segment-size.md): Segment size, merge arity and block interval
 - [slow-lessees](decisions/proving/slow-lessees.md): Why a block waited for the slowest of 16 lessees
+- [small-delays](decisions/proving/small-delays.md): Earlier signs of a slow worker
 - [tail-limit](decisions/proving/tail-limit.md): Sizing the tail for slow proofs
 
 ## decisions/storage
@@ -111,6 +125,8 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [account-history](decisions/storage/account-history.md): Statements, and look-ups by chunk
 - [block-log](decisions/storage/block-log.md): Segments by height, framing, and durability after a failed sync
 - [history-readiness](decisions/storage/history-readiness.md): When the next disk may be replaced
+- [id-store-faults](decisions/storage/id-store-faults.md): Failing pages, full buffers and the read budget of the id store
+- [id-store-speed](decisions/storage/id-store-speed.md): Making keys cheap without changing the commitment
 - [id-store](decisions/storage/id-store.md): The id store: a trie with buffered pages
 - [index-pages](decisions/storage/index-pages.md): The index at a million transfers a second
 - [outcome-index-ids](decisions/storage/outcome-index-ids.md): Attempts in the outcome index
@@ -129,6 +145,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [mutation-testing](decisions/testing/mutation-testing.md): Showing that each safety test can fail
 - [overlapping-faults](decisions/testing/overlapping-faults.md): The allowances in the checks that hid real faults
 - [simulator](decisions/testing/simulator.md): Deterministic simulation, and its first findings
+- [site-emulation](decisions/testing/site-emulation.md): Distance on one machine
 - [source-layout](decisions/testing/source-layout.md): The groups of modules, the split of ingress, and renamed terms
 - [test-stages](decisions/testing/test-stages.md): The order and duration of the test stages
 
@@ -149,11 +166,13 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [changed-tests-review](reviews/changed-tests-review.md): A review of the tests that changed after version 0.2.0
 - [curve-and-test-review](reviews/curve-and-test-review.md): A review of the curve code and of replaced tests
+- [custody-generations-and-lock-claims](reviews/custody-generations-and-lock-claims.md): Review of custody generations and lock claims
 - [design-review](reviews/design-review.md): A review of layering and repeated logic
 - [document-contradictions](reviews/document-contradictions.md): Contradictions between the documents, and limits of the promises
 - [final-changed-tests-review](reviews/final-changed-tests-review.md): A review of the tests that changed after `b314fc2`
 - [final-recorded-histories](reviews/final-recorded-histories.md): Recorded histories after the last protocol change
 - [idempotency-keys-review](reviews/idempotency-keys-review.md): Review of the tests and limits that changed with idempotency keys
+- [import-and-draft-limits](reviews/import-and-draft-limits.md): Review of the limits on imports and old drafts
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
