@@ -176,6 +176,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
+- [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
 
 ## bugs/api
 

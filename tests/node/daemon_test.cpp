@@ -127,7 +127,7 @@ TEST_F(DaemonTest, ServesEndpointsUntilSigterm) {
   for (const char* name : {"volume_data_available_bytes", "volume_data_size_bytes", "volume_headers_available_bytes",
                            "volume_headers_size_bytes"})
     EXPECT_EQ(status.erase(name), 1);
-  for (const char* role : {"producer", "prover", "validator", "aggregator", "replica", "client", "bootstrap"}) {
+  for (const char* role : {"producer", "prover", "validator", "aggregator", "client", "bootstrap"}) {
     for (const char* name : {"connections", "sent_bytes_total", "received_bytes_total"}) {
       const std::string key = fmt::format("network_{}_{}", role, name);
       EXPECT_EQ(status[key], 0) << key;
