@@ -125,6 +125,21 @@ const applyTransfer = (recipient: number): Execution[] => [
   { transaction: sign(2, 7, createTransfer(recipient, 1)), outcome: "applied" },
 ];
 
+/** A kept block of an abandoned fork gives the lost id 3 to another owner, so the generation retires it. */
+function retireLostAddress(laterExecutions: Execution[]): Corruption {
+  const keptOpening = { ...createOpening(4, 4), openedAccount: 3 };
+  const options = {
+    generation: { first_retired_account: 3, retired_account_count: 1 },
+    firstExecutions: [keptOpening],
+    lastExecutions: [{ ...lostOpening, openedAccount: 5 }, ...laterExecutions],
+  };
+  return restore(options, ({ events }) => {
+    // The fork was built before the restore.
+    for (const event of events)
+      if (event.kind === "signing" && event.transaction === keptOpening.transaction) event.time_ms = 3900;
+  });
+}
+
 test("a correct history with a lossy restore passes and exercises its checks", async () => {
   const report = await runChecker(new RestoreHistory());
   assert.ok(report.isSuccess, formatReport(report));
@@ -177,6 +192,16 @@ testCorruptions({
       /which the next 1 openings reach/,
       restore({ lastExecutions: [], accountCount: 3 }),
     ],
+    [
+      "a retired wallet that was opened at or below the lock",
+      /retires account 2, opened at height \d, with lock_height 3/,
+      restore({ generation: { first_retired_account: 2, retired_account_count: 1 } }),
+    ],
+    [
+      "a retired genesis wallet",
+      /retires the genesis account 0/,
+      restore({ generation: { first_retired_account: 0, retired_account_count: 1 } }),
+    ],
   ],
   cursors: [
     ["a page for a cursor above a lost block", /gave a page/, addCursorAnswer(200)],
@@ -204,6 +229,12 @@ testCorruptions({
       /expected unknown_recipient/,
       restore({ lastExecutions: [{ ...lostOpening, openedAccount: 5 }, ...applyTransfer(3)] }),
     ],
+    ["a payment to a retired wallet", /expected unknown_recipient/, retireLostAddress(applyTransfer(3))],
+    [
+      "an opening while openings are suspended",
+      /expected account_limit_reached/,
+      restore({ generation: { suspends_openings: true } }),
+    ],
   ],
   validity: [
     [
@@ -230,6 +261,7 @@ testCorruptions({
 });
 
 testPermittedChanges([
+  ["a new owner of a lost address that is retired", retireLostAddress([])],
   ["a paid file that finished before the backups", addPayoutRecheck(3000, 4049, true)],
   ["an unpaid row of a file that finished during the backups", addPayoutRecheck(3000, 4050, false)],
   [

@@ -31,9 +31,11 @@ class DiskReplacementTest(FailureTestCase):
 
     def update_final_ordering_ids(self):
         url = self.cluster.get_node("validator-0")["url"]
-        final_height = self.cluster.fetch_node_status("validator-0")["finalized_height"]
+        # A validator's finalized_height omits the newest final blocks until the holders confirm them.
+        final_height = self.cluster.fetch_node_status("validator-0")["last_header_height"]
         for height in range(len(self.final_ordering_ids) + 1, final_height + 1):
-            self.final_ordering_ids.append(send_http_request(f"{url}/v1/blocks/{height}")[1]["ordering_id"])
+            _, header = send_http_request(f"{url}/v1/blocks/{height}?allow_stale=true")
+            self.final_ordering_ids.append(header["ordering_id"])
 
     def count_fewest_copies(self, names):
         """Returns the lowest copy count of a final block on the holders `names`."""

@@ -115,7 +115,7 @@ class LeaderFaultTest(ClusterTestCase):
         wait_until("validators reject further proofs", lambda: sum(self.count_rejections("proof")) > rejection_count)
         for status in self.list_validator_statuses():
             self.assertLessEqual(status["last_vote_height"], voted_height)
-            self.assertLessEqual(status["finalized_height"], voted_height)
+            self.assertLessEqual(status["last_header_height"], voted_height)
 
         for name in PRODUCER_NAMES:
             self.cluster.restart_node(name)

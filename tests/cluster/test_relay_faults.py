@@ -31,7 +31,8 @@ class RelayFaultTest(FailureTestCase):
 
     def check_faulty_relays(self, behaviors, faulty_group_fraction):
         scale = self.scale
-        self.start_cluster(validators=scale.relay_validator_count,
+        # Aggregators, which a large cluster gets by default, would bypass the faulty relays.
+        self.start_cluster(validators=scale.relay_validator_count, aggregators=0,
                            settings=[f"consensus.fallback_validator_count_max={scale.fallback_validator_count_max}"])
         validators = json.loads(self.cluster.genesis_file.read_text())["membership"]["validators"]
         relays = [f"validator-{index}" for index, validator in enumerate(validators) if validator["address"]]

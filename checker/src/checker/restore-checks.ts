@@ -64,8 +64,28 @@ export function checkGenerations(observations: Observations, verdict: Verdict, b
   verdict.note = `${observations.generationStarts.length} generations, ${lostCount} lost blocks`;
 }
 
+/** A generation retires no wallet that was final at its lock, since no lost block can have reissued that id. */
+function checkRetiredRanges(observations: Observations, verdict: Verdict): void {
+  const openings = findWalletOpenings(observations);
+  for (const generation of observations.listGenerations()) {
+    const { number, lock_height, first_retired_account, retired_account_count } = generation;
+    if (retired_account_count === 0) continue;
+    verdict.expect(
+      first_retired_account >= observations.chain.genesis.account_count,
+      () => `generation ${number} retires the genesis account ${first_retired_account}`,
+    );
+    for (const [id, { height }] of openings) {
+      verdict.expect(
+        height > Number(lock_height) || !isRetired([generation], id),
+        () => `generation ${number} retires account ${id}, opened at height ${height}, with lock_height ${lock_height}`,
+      );
+    }
+  }
+}
+
 /** The id of a wallet whose opening is lost belongs to a placeholder or a retired wallet. `replay` checks the payments to it. */
 export function checkAddresses(observations: Observations, verdict: Verdict, branches: AbandonedBranch[]): void {
+  checkRetiredRanges(observations, verdict);
   const openings = findWalletOpenings(observations);
   const accountCount = observations.accounts.at(-1)?.accountCount ?? 0;
   for (const [id, opening] of branches.flatMap((branch) => [...findWalletOpenings(branch.observations)])) {
