@@ -3,6 +3,17 @@
 #include "faults/faults.hpp"
 
 namespace proofledger {
+namespace {
+
+std::vector<ClusterMember*> list_running_aggregators(const std::vector<ClusterMember*>& members) {
+  std::vector<ClusterMember*> aggregators;
+  std::ranges::copy_if(members, std::back_inserter(aggregators), [](const ClusterMember* member) {
+    return member->get_id().role == NodeRole::aggregator && member->host.is_running();
+  });
+  return aggregators;
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed) {
   for (ClusterMember& member : cluster.get_members()) members_.push_back(&member);
@@ -68,10 +79,13 @@ void FaultInjector::select_untrusted_members() {
 
 ClusterMember& FaultInjector::draw_member() {
   if (random_.draw_chance(30)) return cluster_.get_leader();
-  return *random_.draw_element(members_);
+  const std::vector<ClusterMember*> aggregators = list_running_aggregators(members_);
+  return *random_.draw_element(!aggregators.empty() && random_.draw_chance(50) ? aggregators : members_);
 }
 
 ClusterMember* FaultInjector::draw_untrusted_member() {
+  const std::vector<ClusterMember*> aggregators = list_running_aggregators(untrusted_members_);
+  if (!aggregators.empty() && random_.draw_chance(50)) return random_.draw_element(aggregators);
   return untrusted_members_.empty() ? nullptr : random_.draw_element(untrusted_members_);
 }
 

@@ -22,7 +22,7 @@ class FaultInjector {
   using Injection = void (FaultInjector::*)();
 
   void select_untrusted_members();
-  /// Prefers the leader.
+  /// Prefers the leader, then running aggregators.
   ClusterMember& draw_member();
   /// Returns null if every member is trusted.
   ClusterMember* draw_untrusted_member();

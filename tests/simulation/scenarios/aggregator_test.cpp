@@ -153,7 +153,8 @@ TEST_P(AggregatorFaultTest, EveryTransferIsFinalWithin1200Milliseconds) {
   const auto& [fault_name, faulty_count] = GetParam();
   const View view = cluster.get_view();
   for (uint32_t index = 0; index < faulty_count; ++index) apply_behavior(get_aggregator(index), fault_name);
-  EXPECT_LE(measure_latency_max(12s) / 1ms, 1200);
+  // The maximum is 330 ms without a fault, and 360 to 420 ms with one faulty aggregator.
+  EXPECT_LE(measure_latency_max(12s) / 1ms, faulty_count == 1 ? 450 : 1200);
   EXPECT_EQ(cluster.get_view(), view);
   for (uint32_t index = 0; index < faulty_count; ++index) get_aggregator(index).restart();
   cluster.finish();

@@ -1,6 +1,7 @@
 #include "history/snapshot_ids.hpp"
 #include "simulation/scenarios/history_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -218,28 +219,44 @@ TEST_F(PagedIdsTest, NewKeysAreRefusedWhileNoHolderCanFlushItsBuffers) {
   cluster.wait_until("the last payment is final", [&] { return last_payment->record.has_value(); });
 }
 
-class SlowPagesTest : public PagedIdsTest {
+class PageReadLimitTest : public PagedIdsTest {
+ protected:
+  explicit PageReadLimitTest(const ClusterOptions& options = make_paged_options()) : PagedIdsTest(options) {}
+
+  /// Submits 100,000 keys a second, each of which reads a page. Returns the number of refusals that they cause.
+  uint64_t submit_uncached_keys() {
+    stop_load();
+    Workload& workload = cluster.get_workload();
+    const auto count_refusals = [&] {
+      return workload.count_refusals(RefusalReason::overloaded) +
+             workload.count_refusals(RefusalReason::quota_exceeded);
+    };
+    const uint64_t refusal_count = count_refusals();
+    const uint64_t read_count = target.get_number("id_page_reads_total");
+    for (uint32_t index = 0; index < 10'000; ++index) {
+      workload.submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
+      if (index % 100 == 0) cluster.run_for(1ms);
+    }
+    cluster.finish();
+    EXPECT_GE(target.get_number("id_page_reads_total"), read_count + 10'000);
+    return count_refusals() - refusal_count;
+  }
+};
+
+TEST_F(PageReadLimitTest, DefaultLimitRefusesKeysAboveTheRateOfTheStore) {
+  const uint64_t refusal_count = submit_uncached_keys();
+  expect_known_failure("the default id_page_reads_per_second exceeds the measured read rate of a store",
+                       [&] { EXPECT_GT(refusal_count, 0); });
+}
+
+class SlowPagesTest : public PageReadLimitTest {
  protected:
   SlowPagesTest()
-      : PagedIdsTest(make_paged_options(1000s, {.settings = {.ingress = {.id_page_reads_per_second = 30'000}}})) {}
+      : PageReadLimitTest(make_paged_options(1000s, {.settings = {.ingress = {.id_page_reads_per_second = 30'000}}})) {}
 };
 
 TEST_F(SlowPagesTest, KeysOnUncachedPagesAreRefusedAboveTheRateOfTheStore) {
-  stop_load();
-  Workload& workload = cluster.get_workload();
-  const auto count_refusals = [&] {
-    return workload.count_refusals(RefusalReason::overloaded) + workload.count_refusals(RefusalReason::quota_exceeded);
-  };
-  const uint64_t refusal_count = count_refusals();
-  const uint64_t read_count = target.get_number("id_page_reads_total");
-  // 100,000 keys a second, which is over three times id_page_reads_per_second.
-  for (uint32_t index = 0; index < 10'000; ++index) {
-    workload.submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
-    if (index % 100 == 0) cluster.run_for(1ms);
-  }
-  cluster.finish();
-  ASSERT_GE(target.get_number("id_page_reads_total"), read_count + 10'000);
-  EXPECT_GT(count_refusals(), refusal_count);
+  EXPECT_GT(submit_uncached_keys(), 0);
 }
 
 TEST_F(PagedIdsTest, SourceOfCorruptPagesRepairsItselfAndIsNotBanned) {

@@ -1,6 +1,7 @@
 #include "faults/forwarding_transport.hpp"
 #include "proving/messages.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -107,20 +108,33 @@ TEST(ProvingBacklogTest, SlowMergesKeepUpWithBlocksThatOutpaceProposals) {
   EXPECT_EQ(cluster.get_view(), 1);
 }
 
-TEST(ProvingBacklogTest, TailGrowsWithSlowProofsUpToTheMemoryBudget) {
-  ClusterOptions options{.chain = {.proof_profile = find_proof_profile("stark").value()}};
-  // Threads that share a proof would empty the tail between two blocks.
-  options.settings.prover.thread_count = 1;
+/// Offers 200 transfers a second to stark provers for 20 s. Returns the leader's highest unfinalized_transfers.
+uint64_t measure_peak_tail_size(ClusterOptions options) {
+  options.chain.proof_profile = find_proof_profile("stark").value();
   options.settings.producer.tail_memory_max_mib = 1;
   options.settings.producer.derived_tail_size_min = 400;
   SimulatedCluster cluster(options);
   cluster.wait_until_ready();
   cluster.start_load({.transactions_per_second = 200});
-  cluster.run_for(20s);
+  uint64_t peak_tail_size = 0;
+  for (Duration elapsed = 0s; elapsed < 20s; elapsed += 100ms) {
+    cluster.run_for(100ms);
+    peak_tail_size = std::max(peak_tail_size, cluster.get_leader().get_number("unfinalized_transfers"));
+  }
   EXPECT_EQ(cluster.get_leader().get_number("unproven_transfers_max"), (1 << 20) / 896);
-  EXPECT_GT(cluster.get_leader().get_number("unfinalized_transfers"), 500);
   cluster.finish(300s);
   EXPECT_EQ(cluster.get_view(), 1);
+  return peak_tail_size;
+}
+
+TEST(ProvingBacklogTest, TailGrowsWithSlowProofsUpToTheMemoryBudget) {
+  EXPECT_GT(measure_peak_tail_size({.settings = {.prover = {.thread_count = 1}}}), 500);
+}
+
+TEST(ProvingBacklogTest, TailGrowsWithSlowProofsOnTheDefaultThreads) {
+  const uint64_t peak_tail_size = measure_peak_tail_size({});
+  expect_known_failure("with the default prover threads, the tail stays at derived_tail_size_min under overload",
+                       [&] { EXPECT_GT(peak_tail_size, 500); });
 }
 
 TEST(ProvingBacklogTest, LargeProofsOnSlowRelayLinksCauseNoViewChange) {
