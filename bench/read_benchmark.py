@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reads from the replica of a local cluster over TLS, beside a load of transfers, and reports what the reads cost it."""
+"""Reads from the replica of a local cluster over TLS, beside a load of transfers, and reports the cost of the reads."""
 
 import argparse
 import json
