@@ -69,3 +69,21 @@ So these show where the time goes, and are no capacity. Every response was verif
 | With it, 4 query threads | 10,000 | 9,650 a second with p50 96 ms, and 56 refusals; 150 µs a page, 22 of them in the searches |
 
 About 70 µs a balance is just above the budget of 65, and two-thirds of it is HTTP. A status still takes a session, a queue slot and three hand-offs between threads, about 50 µs on the protocol thread. It needs the path that balances have.
+
+## One 8-core replica
+
+`bench/read_benchmark.py --cpus 8 --wallets 10000000 --seconds 8` on an otherwise idle machine with 32 AMD EPYC cores, beside 150,000 offered transfers a second. The commit `143dd068` and all changes of this entry ran
+alternately, three times each. Cells are verified reads a second; no response failed its check.
+
+| Offered | Before | After | p99 after, ms |
+|---|---|---|---|
+| 50,000 balances | 446, 428, 412; the rest got 429 | 49,558, 49,661, 49,645; all served | 86, 87, 85 |
+| 100,000 balances | 466, 460, 435 | 57,298, 60,900, 60,637 | Over 4,400 |
+| 10,000 statuses | 1,719, 1,705, 1,864 | 9,510, 9,764, 9,758 | None: 2 to 4% got 429 |
+| 4,000 statement pages | 2,842, 3,181, 3,404 | 3,982, 3,987, 3,994; all served | 70, 71, 72 |
+
+The figures before are those of an overload, and below that version's capacity. At 60,000 balances the four HTTP threads were busy all the time, while proofs and bodies took about 15 µs a read.
+100,000 is missed; the next gain must come from the cost of an HTTP request, or from several accounts in one.
+
+The effect on writes was not measured. The holders, the prover and both generators saturated the other 24 cores: the p99 of transfers was 0.7 to 1.5 s without reads, and 1.6 to 6.8 s with them, in both versions.
+That needs the generator on another machine.
