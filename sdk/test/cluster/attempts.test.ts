@@ -148,11 +148,11 @@ void describe("the attempts of a key", { concurrency: true }, () => {
         (deceived: typeof wallet) => deceived.getStatus(idempotencyKey),
         (deceived: typeof wallet) => deceived.cancelKey({ idempotencyKey }),
       ];
-      for (const call of calls) {
+      for (const { call, urlCount } of [2, 3].flatMap((urlCount) => calls.map((call) => ({ call, urlCount })))) {
         let replayCount = 0;
         // Each URL replays the first response about the key; one also replays the state of that time.
         const urls = await startFaultyUrls(context, cluster.listUrls()[0], {
-          urlCount: 3,
+          urlCount,
           isAffected: ({ body }) => body === "",
           respond: ({ path, forward }) => responses.get(path.split("?")[0] ?? "") ?? forward(cluster.listUrls()[0]),
         });

@@ -139,12 +139,15 @@ void describe("faulty URLs", { concurrency: true }, () => {
         return forward(url);
       }),
     ];
-    const wallet = await cluster.createWallet(
-      30,
-      cluster.createClient({ urls, attemptTimeoutMs: 8000, timeoutMs: 8000 }),
-    );
+    const client = cluster.createClient({ urls, attemptTimeoutMs: 8000, timeoutMs: 10_000 });
+    const wallet = await cluster.createWallet(30, client);
     isSilent = true;
     assert.equal(await getResultCode(wallet.getStatus(request.idempotencyKey)), "unknown");
+    // An unused nonce needs both URLs, so this call outlasts an attempt at the silent one.
+    await assert.rejects(client.getStatus({ sender: 30, nonce: 0n }), {
+      code: "answer_unconfirmed",
+      message: /no response within 8000 ms/,
+    });
     isSilent = false;
     const payments = [{ account_id: 30, key: request.idempotencyKey }];
     replayedResponses.set("/v1/registry", await cluster.fetchJson("/v1/registry"));

@@ -1,7 +1,8 @@
 // Seeded sequences of payments, kills, delayed deliveries, retries, corrections and cancellations. Each obligation has a
 // hidden id, its amount, so the ledger shows how often it was paid, whatever the wallet reported.
 // PROOFLEDGER_SDK_SEEDS=FIRST-LAST selects other seeds. Each seed runs a second time with pruning, an archive that is
-// sometimes absent and connection resets, and a third time with a URL that replays its earlier responses.
+// sometimes absent and connection resets, and twice more with a URL that replays its earlier responses, beside two
+// honest URLs and beside one.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -44,7 +45,7 @@ const actions = [
 ];
 const historyActions = ["prune", "prune", "toggle archive", "toggle archive"];
 
-type Variant = "plain" | "pruning and resets" | "replays";
+type Variant = "plain" | "pruning and resets" | "replays" | "replays beside one URL";
 
 interface Obligation {
   request: { idempotencyKey: string; recipient: number; minorUnits: bigint; reference?: string };
@@ -193,7 +194,6 @@ class Scenario {
     };
     const urls = [await startMockProducer(this.context, (request) => respond(false, request))];
     if (this.variant !== "plain") urls.push(await startMockProducer(this.context, (request) => respond(true, request)));
-    // A replayed head confirms nothing, so a repeated key needs two other URLs.
     if (this.variant === "replays")
       urls.push(await startMockProducer(this.context, (request) => respond(false, request)));
     const client = this.cluster.createClient({ urls });
@@ -208,7 +208,7 @@ class Scenario {
     assert.notEqual(resetPoint, 0, "reset before the request");
     const response = await forwardAvailableReceipts(request, this.cluster.listUrls()[0], isPruned);
     assert.notEqual(resetPoint, 1, "reset after the request");
-    if (this.variant !== "replays") return response;
+    if (!this.variant.startsWith("replays")) return response;
     const key = `${request.path.split("?")[0]} ${request.body.match(/"id":"\w+"/g)?.join()}`;
     if (!this.#earlierResponses.has(key)) this.#earlierResponses.set(key, response);
     return isSecondUrl ? this.#earlierResponses.get(key) : response;
@@ -301,7 +301,7 @@ void describe("each obligation executes exactly once", { concurrency: 12 }, () =
   before(() => cluster.start());
   after(() => cluster.stop());
 
-  const variants: Variant[] = ["plain", "pruning and resets", "replays"];
+  const variants: Variant[] = ["plain", "pruning and resets", "replays", "replays beside one URL"];
   for (let seed = firstSeed; seed <= lastSeed; seed++) {
     for (const [index, variant] of variants.entries()) {
       test(`seed ${seed}, ${variant}`, async (context) => {

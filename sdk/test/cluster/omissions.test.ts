@@ -4,6 +4,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import type { Client, OutcomeEntry, StatementPage, StatementRange, StreamedOutcome } from "../../src/index.js";
 import type { BatchResponse } from "../../src/transport/responses.js";
 import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import {
   createProblem,
   type MockRequest,
@@ -169,6 +170,17 @@ void describe("a producer that omits entries", { concurrency: true }, () => {
     assert.deepEqual([entries.length, entries[0]?.balance], [expected.length, String(openingBalance + 1n)]);
     assert.equal((await readStream(await createClient(context, 2, [20], fault), { account })).length, expected.length);
     await assert.rejects(readEntries(await createClient(context, 2, [20], fault)), { code: "answer_unconfirmed" });
+  });
+
+  test("as the only URL does not hide entries of an account that cancel out", async (context) => {
+    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"]);
+    const result = await readStream(client, { account }).then(
+      ({ length }) => length,
+      () => expected.length,
+    );
+    expectKnownFailure("an account that has not enabled its entry count has none", () => {
+      assert.equal(result, expected.length);
+    });
   });
 
   const outages = {
