@@ -15,7 +15,7 @@ protocol thread delays each of about ten later messages too, so it may last only
 
 - **Credits, kept.** A lane times its own transactions to custody, and to the proof. Each stage has its own lowest delay and its own target. The first stage with a
   queue gives the capacity, and the lane is paced at its share of that, corrected for its backlog. Distance enters as the measured base delay and round trip.
-- **BBR-like, commit LOSER.** One path to the proof; the highest rate of ten rounds, the lowest delay of 10 s, a gain cycle and a window of twice their product.
+- **BBR-like, commit `52a3ed82`.** One path to the proof; the highest rate of ten rounds, the lowest delay of 10 s, a gain cycle and a window of twice their product.
 
 `OverloadTest`: a step from a tenth of the capacity to twice it, for 6 s. Each cell has the range of the light senders' p99 in seconds, then the most light transfers
 refused in a run, and the runs with a view change. Seeds 11 to 13 were new to all designs; the credits also ran 14 to 16.
@@ -52,6 +52,30 @@ Steps from idle to a load below the capacity, with `proofledger-deployment-bench
 The BBR-like design loses because its highest rate overestimates a bursty pipeline, and because twice the base delay is far too much queue for a link and too little
 for proofs that spread over distant sites. I did not tune it, whereas the credits had about fifteen rounds on seeds 1 to 5. Its window and gains are BBR's own.
 
+## Longer overloads, and real processes
+
+`PROOFLEDGER_OVERLOAD_SECONDS=60`, regional, seed 1. No run had a view change. The other designs were not run for 60 s.
+
+| Limit | Goodput, of 4,000 | In the drain | Light p99, ms | Light transfers refused, of 120,000 |
+|---|---|---|---|---|
+| Provers | 3,967 | 3,975 | 813 | 0 |
+| Disks | 4,043 by bytes | 5,171 | 1,094 | 129 |
+| Threads | 3,772 | 3,682 | 1,387 | 1,402 |
+| Uplinks | 3,866 by bytes | 4,262 | 956 | 1 |
+
+Disks and threads do worse than in 6 s. I did not trace why; a base delay that is raised wrongly and then reverted would look like this. The p99 of the 2 s after the
+drain was 0.8 to 2.4 s, probably because the heaviest sender's later transfers were still queued in its clients.
+
+Real processes ran on one shared machine at a load average of 45: five producers, four validators, 100,000 wallets, 5 µs of proving, a step from idle. These are single runs, and their audits passed.
+
+| Load | Admission | p50 / p99, ms | Refusals |
+|---|---|---|---|
+| 30,000/s for 8 s, `--site-profile global` | Credits | 567 / 733 | 0 |
+| 60,000/s for 6 s, no sites | Credits | 136 / 239 | 0 |
+| The same | Window, at `72f63fe7` | 134 / 259 | 0 |
+
+Real processes were not run at 150,000 or 600,000 a second, nor under overload. The 90 ms for links and threads may lower the ceiling of a machine whose blocks take long without any queue.
+
 ## What each step gained
 
 Light p99 on seeds 1 to 5, regional. Each row adds to the one before.
@@ -82,12 +106,13 @@ a partner's one busy wallet. A cancellation of a membership change that the prod
 ## The test's capacity was wrong for bytes
 
 Uplinks and disks are limited to what 4,000 transfers a second of the test's traffic take. Half of those share one public key, but the light senders that go first do not, so
-the same bytes carry only about 3,500. No design could reach 95% of 4,000. The test now requires that 95% of the limited rate carries transactions; it still bounds duplicates at 1%.
+the same bytes carry only about 3,500. No design could reach 95% of 4,000. The test now requires that 95% of the limited rate carries transactions; it keeps its earlier floors on the receipts, 85% and 70%, and bounds duplicates at 1%.
 
 ## What is still missed
 
 - **The first second of saturated uplinks.** The queue grows by a millisecond each millisecond, and the first evidence takes a round trip and a block. Only a slow start would
   avoid that, and it would refuse steps from idle.
+- **Saturated disks** miss 1 s by up to 0.1 s on about half of the seeds.
 - **One sender's backlog on saturated threads** drains at 87 to 90%. In the test a refusal costs as much as an execution, and the client needs 2 s to regrow its windows.
 - **Global overloads** add 0.5 to 2 s, because a target of two round trips is 300 to 440 ms there.
 - **`SmallTailLimitTest`** is no matter of admission. The tail is full, at 101 to 103 of 100, and 38 to 45 transactions a second finalize where 48 are needed. It takes faster finality.

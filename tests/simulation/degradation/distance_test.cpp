@@ -23,7 +23,7 @@ TEST(DistanceTest, IdleProducersThatAreFarApartRefuseNothing) {
 
 TEST(DistanceTest, ReferenceDeploymentSustainsThePeakUnderBothSiteProfiles) {
   for (const auto& [profile, p99_min, p99_max] :
-       {std::tuple(SiteProfile::regional, 120ms, 1000ms), std::tuple(SiteProfile::global, 440ms, 1800ms)}) {
+       {std::tuple(SiteProfile::regional, 120ms, 700ms), std::tuple(SiteProfile::global, 440ms, 1800ms)}) {
     DeploymentBenchmark benchmark({.wide_area = {.site_profile = profile, .has_home_links = true},
                                    .validator_count = 20,
                                    .scale = 64,

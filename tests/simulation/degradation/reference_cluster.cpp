@@ -58,7 +58,10 @@ void log_ballots(Simulator& simulator) {
 
 ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vector<uint32_t>& faulty_indexes,
                                    const LoadScale& scale)
-    : SimulatedCluster(make_options(scale)), transfers_per_second_(scale.transfers_per_second) {
+    : SimulatedCluster(make_options(scale)),
+      transfers_per_second_(scale.transfers_per_second),
+      load_(get_simulator(), get_chain(), failure_domain_count,
+            {.submission_timeout = ClientSettings().submission_timeout + scale.added_submission_timeout}) {
   set_latencies(scale.site_profile);
   log_ballots(get_simulator());
   for (const uint32_t index : fault_name.empty() ? std::vector<uint32_t>() : faulty_indexes) {

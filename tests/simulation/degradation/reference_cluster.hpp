@@ -15,6 +15,8 @@ struct LoadScale {
   /// Is added to the seed.
   uint64_t seed_offset = 0;
   SiteProfile site_profile = SiteProfile::regional;
+  /// Is added to the default of the clients.
+  Duration added_submission_timeout{};
 };
 
 /// As at peak, the provers are two-thirds busy, and a client's budget for hedges covers few of its transfers.
@@ -49,7 +51,7 @@ class ReferenceCluster : public SimulatedCluster {
   void set_latencies(SiteProfile site_profile);
 
   uint32_t transfers_per_second_;
-  ClientLoad load_{get_simulator(), get_chain(), failure_domain_count, {.submission_timeout = 1h}};
+  ClientLoad load_;
   std::optional<LinkBottleneck> bottleneck_;
 };
 
