@@ -62,6 +62,18 @@ FuzzTarget make_file_parser_target(std::string name, std::string_view seed, Pars
   });
 }
 
+template <typename Value>
+bool are_values_equal(const Value& left, const Value& right) {
+  return encode(left) == encode(right);
+}
+
+/// A grant has no binary encoding.
+bool are_values_equal(const std::vector<TokenRecord>& left, const std::vector<TokenRecord>& right) {
+  return std::ranges::equal(left, right, [](const TokenRecord& first, const TokenRecord& second) {
+    return first.name == second.name && first.secret_hash == second.secret_hash && first.grant == second.grant;
+  });
+}
+
 template <typename ValueMaker, typename Parser, typename Formatter>
 FuzzTarget make_round_trip_target(std::string name, ValueMaker make_values, Parser parse, Formatter format) {
   const auto make_seeds = [=] {
@@ -74,7 +86,7 @@ FuzzTarget make_round_trip_target(std::string name, ValueMaker make_values, Pars
     if (!value) return false;
     const std::string text = format(*value);
     const auto parsed_value = parse(text);
-    PROOFLEDGER_ASSERT(parsed_value && encode(*parsed_value) == encode(*value), "\"{}\" parses to another value", text);
+    PROOFLEDGER_ASSERT(parsed_value && are_values_equal(*parsed_value, *value), "\"{}\" parses to another value", text);
     return true;
   };
   return {std::move(name), make_seeds, run_input};
@@ -276,7 +288,7 @@ std::vector<FuzzTarget> list_text_targets() {
             return fmt::format(R"({{"finality": {}}})", format_json(report.finality));
           }),
       make_round_trip_target(
-          "stream_cursor", [] { return std::array{StreamCursor{{5, 2}, {"0123456789abcdef", 7}}}; },
+          "stream_cursor", [] { return std::array{StreamCursor{{5, 2}, {"0123456789abcdef", {7, 3}}}}; },
           parse_stream_cursor, format_stream_cursor),
       make_parser_target("utc_time", "2027-01-31T12:00:00.250Z", parse_utc_time),
       make_parser_target("account_row", "\x01\x02\x03\x01\x05\x06",
