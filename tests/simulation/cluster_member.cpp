@@ -112,8 +112,8 @@ void ClusterMember::begin_data_loss() {
   data_loss_time = host.get_simulator().get_time();
   if (get_id().role != NodeRole::producer) return;
   scan_durable_blocks();
-  for (const BlockKey& key : durable_keys_) loss_times_[key] = host.get_simulator().get_time();
-  durable_keys_.clear();
+  for (const BlockKey& key : durable_blocks_->list_blocks(1)) loss_times_[key] = host.get_simulator().get_time();
+  durable_blocks_.reset();
   scanned_sync_count_.reset();
 }
 
@@ -135,8 +135,9 @@ OrderedBlockPtr ClusterMember::read_durable_block(const BlockKey& key) {
 }
 
 bool ClusterMember::has_durable_block(const BlockKey& key) {
-  if (!std::ranges::binary_search(durable_keys_, key)) scan_durable_blocks();
-  return std::ranges::binary_search(durable_keys_, key);
+  if (durable_blocks_ && durable_blocks_->has_block(key)) return true;
+  scan_durable_blocks();
+  return durable_blocks_->has_block(key);
 }
 
 std::optional<VotingRecord> ClusterMember::read_durable_voting_record() const {
@@ -195,7 +196,6 @@ void ClusterMember::scan_durable_blocks() {
                                 deployment_.settings.producer.block_segment_height_count);
   PROOFLEDGER_CHECK(store, "cannot open the blocks of {}: {}", format_node_id(get_id()), store.error().message);
   durable_blocks_ = std::move(*store);
-  durable_keys_ = durable_blocks_->list_blocks(1);
 }
 
 }  // namespace proofledger

@@ -119,7 +119,6 @@ class ClusterMember {
   /// A copy of the durable part of the block directory, as of `scanned_sync_count_` syncs.
   SimulatedFileSystem durable_copy_;
   std::unique_ptr<BlockStore> durable_blocks_;
-  std::vector<BlockKey> durable_keys_;
   std::optional<uint64_t> scanned_sync_count_;
   std::map<BlockKey, TimePoint> loss_times_;
   bool has_flipped_bits_ = false;

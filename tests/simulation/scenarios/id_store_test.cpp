@@ -429,7 +429,14 @@ class LostPageTest : public DamagedHoldersTest {
 };
 
 TEST_F(LostPageTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
-  for (const Damage& damage : damages) damage.holder->restart();
+  for (const Damage& damage : damages) {
+    // A holder that has fallen back to the genesis may snapshot it. With the intact blocks, that rebuilds the page.
+    damage.holder->skips_periodic_snapshots = true;
+    damage.holder->host.crash();
+    SimulatedFileSystem& disk = damage.holder->host.get_file_system();
+    if (const auto path = get_snapshot_path(snapshot_directory, 0); disk.exists(path)) disk.remove_file(path);
+    damage.holder->restart();
+  }
   cluster.run_for(10s);
   for (const Damage& damage : damages) {
     const DiskImage image = damage.holder->host.get_file_system().copy_durable_image(snapshot_directory);
@@ -444,7 +451,10 @@ TEST_F(LostPageTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
   SimulatedFileSystem& disk = repaired.holder->host.get_file_system();
   disk.flip_bit(repaired.page_path, repaired.bit_index);
   disk.rename_file(get_quarantine_path(repaired.snapshot_path), repaired.snapshot_path);
-  repaired.holder->restart();
+  for (const Damage& damage : damages) {
+    damage.holder->skips_periodic_snapshots = false;
+    damage.holder->restart();
+  }
   cluster.start_load({.transactions_per_second = 200});
   for (const Damage& damage : std::span(damages).subspan(1)) {
     const SimulatedFileSystem& other_disk = damage.holder->host.get_file_system();
