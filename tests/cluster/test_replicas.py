@@ -160,7 +160,14 @@ class ReplicaRestoreTest(RestoreTestCase):
         for node in members:
             cluster.restart_node(node["name"])
         self.assertEqual(send_http_request(payment_url)[0], 503)
-        self.recover_cluster(placeholder_count=10)
+        # The holders would import the payment from a replica that answers them.
+        cluster.send_signal("replica-0", signal.SIGSTOP)
+        try:
+            for node in cluster.list_nodes("producer"):
+                cluster.kill_node(node["name"])
+            self.recover_cluster(placeholder_count=10)
+        finally:
+            cluster.send_signal("replica-0", signal.SIGCONT)
 
         def fetch_payment():
             status_code, answer = send_http_request(payment_url)

@@ -3,8 +3,7 @@
 import shutil
 import signal
 
-from harness import format_payment_path, poll_until, send_http_request, wait_until
-from known_failure import expect_known_failure
+from harness import format_payment_path, send_http_request, wait_until
 from restore_case import RestoreTestCase
 from test_retention import SETTINGS as PRUNING_SETTINGS
 
@@ -29,32 +28,36 @@ class SurvivingReplicaTest(RestoreTestCase):
             cluster.run_command("restore", self.get_path("backup"), node=node["name"])
         return payment
 
-    def attempt_recovery(self):
-        return self.cluster.start_command("cluster", "recover", accept="witnesses_missing").wait_for_result()
-
-    def fetch_payment_status(self, payment):
+    def fetch_payment_status(self, payment, name="producer-0"):
         def fetch_answer():
-            status_code, answer = send_http_request(self.cluster.get_node("producer-0")["url"] +
-                                                    format_payment_path(payment))
+            status_code, answer = send_http_request(self.cluster.get_node(name)["url"] + format_payment_path(payment))
             return status_code == 200 and answer
 
-        return wait_until("producer-0 answers", fetch_answer)["status"]
+        return wait_until(f"{name} answers", fetch_answer)["status"]
+
+    def list_member_urls(self):
+        return [node["url"] for node in self.cluster.list_nodes() if node["role"] not in ("prover", "replica")]
+
+    def assert_payment_is_kept(self, payment, recovery):
+        self.assertGreaterEqual(recovery["generation"]["lock_height"], int(payment["height"]))
+        self.assertEqual(self.fetch_payment_status(payment), "final")
+        self.assertEqual(self.fetch_payment_status(payment, "replica-0"), "final")
+        self.assertEqual(self.cluster.fetch_node_status("replica-0")["abandoned_chains_total"], 0)
+        self.assertTrue(self.cluster.run_command("audit")["ok"])
 
     def test_recovery_keeps_or_reports_the_final_blocks_of_a_replica(self):
         self.start_and_back_up()
+        self.cluster.run_command("bench", rate=5000, seconds=4)
         payment = self.pay_and_restore_members()
-        recovery = self.attempt_recovery()
-        result = self.fetch_payment_status(payment) if recovery["ok"] else recovery["error"]["code"]
-        with expect_known_failure("a recovery discards final blocks that a running replica has, without a warning"):
-            self.assertIn(result, ["final", "block_data_missing"])
+        self.assert_payment_is_kept(payment, self.recover_cluster())
 
     def test_handover_from_a_replica_does_not_halt_the_restored_cluster(self):
         self.start_and_back_up()
         self.cluster.run_command("cluster", "add", "validator")
-        self.pay_and_restore_members()
-        recovery = self.attempt_recovery()
-        with expect_known_failure("a replica gives restored holders a hand-over, but not the blocks before it"):
-            self.assertIsNone(recovery.get("error"))
+        payment = self.pay_and_restore_members()
+        recovery = self.recover_cluster()
+        self.assertEqual(recovery["epoch"], 1)
+        self.assert_payment_is_kept(payment, recovery)
 
     def test_replica_abandons_a_lost_chain_whose_heights_the_producers_have_pruned(self):
         self.start_and_back_up(archives=4, set=PRUNING_SETTINGS)
@@ -62,13 +65,13 @@ class SurvivingReplicaTest(RestoreTestCase):
         payment = self.pay_and_restore_members()
         cluster.send_signal("replica-0", signal.SIGSTOP)
         try:
-            status_urls = [node["url"] for node in cluster.list_nodes() if node["role"] not in ("prover", "replica")]
-            self.recover_cluster(status_urls=status_urls)
+            self.recover_cluster(status_urls=self.list_member_urls())
             while any(cluster.fetch_node_status(node["name"])["pruned_height"] <= int(payment["height"])
                       for node in cluster.list_nodes("producer")):
                 cluster.run_command("bench", rate=500, seconds=5)
         finally:
             cluster.send_signal("replica-0", signal.SIGCONT)
-        next_chain_directory = self.get_data_directory("replica-0") / "chain-1"
-        with expect_known_failure("pruned holders do not count for the read quorum that abandons a lost chain"):
-            self.assertTrue(poll_until(next_chain_directory.exists, 30))
+        directory = self.get_data_directory("replica-0")
+        wait_until("replica-0 has abandoned its chain", (directory / "chain-1").exists)
+        self.assertNotEqual(self.fetch_payment_status(payment, "replica-0"), "final")
+        self.assertTrue(any((directory / "chain-0" / "blocks").iterdir()))

@@ -39,6 +39,11 @@ class BlockFetcher {
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   /// Returns true if the block is being fetched from other holders, because the local disk lacks an intact copy.
   bool is_fetching_remotely(const BlockKey& key) const;
+  /// Makes the next update read `key` from the disk, where another part has stored it.
+  void handle_stored(const BlockKey& key) {
+    stored_height_ = std::max(stored_height_, key.height);
+    downloads_.erase(key);
+  }
   /// Fetches and stores a new copy of a final block.
   void request_repair(const BlockKey& key);
   /// Returns false if the block has arrived already.

@@ -70,6 +70,7 @@ void ProducerNode::on_challenge_joined() {
 
 uint64_t ProducerNode::adopt_generation_start(const StartGeneration& operation) {
   sequencer_.get_generation_guard().adopt_start(operation);
+  if (sequencer_.get_generation_guard().is_pending()) replica_feed_.get_importer().set_enabled(false);
   return get_generation_number();
 }
 
@@ -85,7 +86,16 @@ HolderInventory ProducerNode::collect_inventory(Height final_height) {
           .finalized_generation = registry.get_generation(),
           .are_openings_suspended = registry.are_openings_suspended(),
           .pending_start = sequencer_.get_generation_guard().find_pending_start(),
-          .stored_blocks = block_scanner_.list_stored_blocks(final_height)};
+          .stored_blocks = block_scanner_.list_stored_blocks(final_height, replica_feed_.get_importer().is_complete())};
+}
+
+FinalBlockImporter::Host ProducerNode::make_import_host() {
+  return {.knows_catch_up_height = [this] { return replica_.get_catch_up_height().has_value(); },
+          .get_chain = [this]() -> const ChainContext& { return *context_.chain; },
+          .get_highest_vote = [this] { return consensus_->get_highest_vote(); },
+          .get_recovery_id = [this] { return sequencer_.get_fence().get_latest_id(); },
+          .on_block_stored = [this](const BlockKey& key) { replica_.get_fetcher().handle_stored(key); },
+          .add_finality_proof = [this](const FinalityProof& proof) { consensus_->add_finality_proof(proof); }};
 }
 
 void ProducerNode::on_finalized(const FinalityProof& proof) {

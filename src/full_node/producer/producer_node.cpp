@@ -64,7 +64,8 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
            .freshness = holder_.get_freshness(),
            .find_grant = [this](NodeId client) { return queries_.get_clients().find_grant(client); },
            .is_current = [this] { return replica_.has_caught_up() && !sequencer_.get_generation_guard().is_pending(); },
-           .repair_block = [this](Height height) { recovery_.check_block(height); }}),
+           .repair_block = [this](Height height) { recovery_.check_block(height); },
+           .import_host = make_import_host()}),
       consensus_(ProducerConsensus::create({.runtime = runtime,
                                             .handover_store = *stores_.epochs,
                                             .settings = options_.consensus,
@@ -97,6 +98,7 @@ void ProducerNode::request_update() {
 void ProducerNode::update() {
   if (pipeline_.is_replacing_state()) return;
   if (!pipeline_.has_state()) return recovery_.update();
+  replica_feed_.get_importer().update();
   replica_.get_final_headers().update();
   if (replica_.has_all_final_blocks()) sequencer_.update_tip();
   replica_.roll_back_to_chain();

@@ -44,6 +44,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   void on_recovery_adopted(const SignedRecovery& recovery) override { sequencer_.get_fence().adopt_recovery(recovery); }
   uint64_t adopt_generation_start(const StartGeneration& operation) override;
   uint64_t get_generation_number() const override { return sequencer_.get_generation_guard().get_durable_number(); }
+  void on_survey_received() override { replica_feed_.get_importer().set_enabled(true); }
   HolderInventory collect_inventory(Height final_height) override;
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;
@@ -91,6 +92,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   }
   uint64_t get_median_time_ms() const override { return sequencer_.get_context().clock.get_median_time_ms(); }
 
+  FinalBlockImporter::Host make_import_host();
   bool removes_needed_copies(const MembershipDelta& delta) const;
   void connect_peers() const;
   Status handle_ordering_message(uint32_t sender_index, ByteSpan message);

@@ -21,16 +21,18 @@ std::optional<StoredBlock> describe_provable_block(const Block& block, const Has
 
 }  // namespace
 
-StoredBlockList StoredBlockScanner::list_stored_blocks(Height final_height) {
+StoredBlockList StoredBlockScanner::list_stored_blocks(Height final_height, bool is_store_complete) {
   if (!std::exchange(is_scanning_, true)) {
     run_job(
         queue_,
         [this, final_height, chain_id = context_.chain->chain_id] { return scan_blocks(final_height, chain_id); },
-        [this](StoredBlockList result) {
+        [this, is_store_complete](StoredBlockList result) {
           result_ = std::move(result);
+          result_.is_complete &= is_store_complete;
           is_scanning_ = false;
         });
   }
+  result_.is_complete &= is_store_complete;
   return std::exchange(result_, {});
 }
 

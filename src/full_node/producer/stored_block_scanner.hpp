@@ -16,8 +16,9 @@ class StoredBlockScanner {
       : context_(context), store_(store), queue_(context.runtime.scheduler.create_job_queue("block-scan", 1)) {}
 
   /// Returns the result of the previous call's scan, and starts another. Returns an incomplete list without blocks if
-  /// that scan is still running, or if there was none.
-  StoredBlockList list_stored_blocks(Height final_height);
+  /// that scan is still running, or if there was none. The list is also incomplete unless both calls have
+  /// `is_store_complete`.
+  StoredBlockList list_stored_blocks(Height final_height, bool is_store_complete);
 
  private:
   StoredBlockList scan_blocks(Height final_height, const Hash& chain_id);

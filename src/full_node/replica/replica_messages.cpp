@@ -70,6 +70,8 @@ Status ReplicaNode::handle_replication_message(uint32_t sender_index, ByteSpan m
     headers_.handle_response(sender_index, std::move(*response));
   } else if (const auto* probe = std::get_if<DelayProbe>(&*decoded)) {
     links_.handle_probe_response(sender_index, *probe);
+  } else if (const auto* request = std::get_if<FinalBlocksRequest>(&*decoded)) {
+    final_blocks_.handle_request(sender_index, *request);
   } else {
     return refuse_message(Channel::replication, decoded->index());
   }

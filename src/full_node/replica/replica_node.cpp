@@ -172,6 +172,7 @@ NodeStatus ReplicaNode::get_status() const {
   status.numbers["agreeing_source_count"] =
       std::ranges::count_if(live_indexes, [this](uint32_t index) { return chains_.shares_chain(index); });
   const Height height = pipeline_.get_finalized_height();
+  status.numbers["stored_final_height"] = height;
   status.numbers["released_height"] = std::max(chains_.find_released_height().value_or(0), height);
   status.numbers["lag_blocks"] = status.numbers["released_height"] - height;
   status.numbers["rejected_proofs_total"] = headers_.get_rejected_count();

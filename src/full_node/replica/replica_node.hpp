@@ -6,6 +6,7 @@
 #include "producer/query_service.hpp"
 #include "producer/storage_service.hpp"
 #include "replica/fork_guard.hpp"
+#include "replication/final_block_server.hpp"
 #include "replication/header_follower.hpp"
 #include "replication/submission_forwarder.hpp"
 #include "replication/tunnel.hpp"
@@ -100,6 +101,7 @@ class ReplicaNode final : public LedgerNode, private ReplicaHost, private ReadGu
   FreshnessMonitor freshness_{context_, *stores_.header_store};
   Replica replica_;
   Pipeline& pipeline_ = replica_.get_pipeline();
+  FinalBlockServer final_blocks_{context_, *stores_.header_store, *stores_.block_store, pipeline_};
   SubmissionForwarder forwarder_;
   QueryService queries_;
   StorageService storage_;

@@ -126,15 +126,21 @@ void HolderChains::record_comparison(const Comparison& comparison) {
 }
 
 std::optional<Height> HolderChains::find_conflict_height() const {
+  const Height last_height = store_.get_last_header().height;
   std::vector<Height> heights;
+  size_t pruned_count = 0;
   for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
     const std::optional<Height>& height = holders_[index].conflict_height;
     if (height && !select_height_to_compare(index)) heights.push_back(*height);
+    if (find_released_height(index) && context_.peers.get_status(index).pruned_height >= last_height) ++pruned_count;
   }
-  const size_t read_count = compute_answer_quorums(context_.chain->membership).read_count;
-  if (heights.size() < read_count) return std::nullopt;
+  const AnswerQuorums quorums = compute_answer_quorums(context_.chain->membership);
+  if (heights.size() + pruned_count < quorums.read_count) return std::nullopt;
+  // A holder that has pruned the stored heights cannot name a hash. As in confirm_header(), most of the others decide.
+  const size_t faulty_count = get_faulty_count_max();
+  if (heights.size() <= faulty_count && 2 * heights.size() <= quorums.holder_count - pruned_count) return std::nullopt;
   std::ranges::sort(heights);
-  return heights[get_faulty_count_max()];
+  return heights[std::min(faulty_count, heights.size() - 1)];
 }
 
 }  // namespace proofledger

@@ -30,7 +30,7 @@ class HolderChains {
   /// Returns true if the holder has released every header that was stored when its link opened, and contradicts no
   /// later one. Only such a holder can show that the stored chain is current.
   bool shares_chain(uint32_t index) const;
-  /// Returns the lowest stored height for which a read quorum has released another header.
+  /// Returns the lowest stored height for which a read quorum has released another header, or has pruned it.
   std::optional<Height> find_conflict_height() const;
 
  private:

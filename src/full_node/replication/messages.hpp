@@ -34,8 +34,38 @@ struct ProofResponse {
   FinalityProof proof;
 };
 
+/// From a restored holder to a replica, which answers with FinalBlocks.
+struct FinalBlocksRequest {
+  uint64_t id = 0;
+  /// 0 requests neither headers nor blocks.
+  Height first_header_height = 0;
+  Height first_block_height = 0;
+};
+
+/// FinalBlocks::blocks ends with the block that reaches this size.
+inline constexpr size_t final_blocks_size_target = size_t{4} << 20;
+
+/// A proof that the replica lacks or cannot read has no headers.
+struct FinalBlocks {
+  /// Of the replica's last header.
+  FinalityProof tip;
+  /// The replica may have given receipts up to this height.
+  Height finalized_height = 0;
+  /// From `first_header_height`.
+  FinalityProof proof;
+  /// The encoded BlockData of consecutive headers of `proof`, from `first_block_height`.
+  std::vector<Bytes> blocks;
+};
+
+/// A part of the encoded FinalBlocks, because a block can exceed the message size of a client.
+struct FinalBlocksChunk {
+  uint64_t request_id = 0;
+  Bytes bytes;
+  bool is_last = false;
+};
+
 /// A holder returns a DelayProbe at once.
-using ReplicationMessage =
-    std::variant<ReplicaSubscription, ReleasedHeader, HeaderHashRequest, ProofRequest, ProofResponse, DelayProbe>;
+using ReplicationMessage = std::variant<ReplicaSubscription, ReleasedHeader, HeaderHashRequest, ProofRequest,
+                                        ProofResponse, DelayProbe, FinalBlocksRequest, FinalBlocksChunk>;
 
 }  // namespace proofledger

@@ -75,6 +75,7 @@ Status ReplicaFeed::add_replica(NodeId client, const Tunnel::Frame& frame) {
   slot->announced_height.reset();
   slots_by_client_[client] = slot_index;
   replicas_.set_connected(slot_index, true);
+  importer_.add_replica(slot_index);
   replicas_.send(slot_index, Channel::ordering, encode_status());
   announce_release();
   return {};
@@ -85,6 +86,7 @@ void ReplicaFeed::handle_disconnect(NodeId client) {
   if (!entry) return;
   slots_[entry.mapped()].client.reset();
   replicas_.set_connected(entry.mapped(), false);
+  importer_.remove_replica(entry.mapped());
   if (slots_by_client_.empty()) recent_blocks_.clear();
 }
 
@@ -115,6 +117,8 @@ Status ReplicaFeed::handle_replication_message(uint32_t slot_index, ByteSpan mes
       auto proof = store.read_finality_proof(height, std::min(proof_header_count_target, released - height + 1));
       return proof ? encode_shared<ReplicationMessage>(ProofResponse{std::move(*proof)}) : nullptr;
     });
+  } else if (const auto* chunk = std::get_if<FinalBlocksChunk>(&*decoded)) {
+    return importer_.handle_chunk(slot_index, *chunk);
   } else {
     return refuse_message(Channel::replication, decoded->index());
   }

@@ -6,12 +6,12 @@
 #include "recovery/certificate_exchange.hpp"
 #include "recovery/results_server.hpp"
 #include "recovery/snapshot_server.hpp"
-#include "replication/messages.hpp"
+#include "replication/final_block_importer.hpp"
 #include "replication/tunnel.hpp"
 
 namespace proofledger {
 
-/// A holder's side of its links to replicas, which are clients on Channel::replication. No state of the holder depends
+/// A holder's side of its links to replicas, which are clients on Channel::replication. No quorum depends
 /// on them, and they have their own servers and job queues, so they delay no request of another holder.
 class ReplicaFeed {
  public:
@@ -24,6 +24,7 @@ class ReplicaFeed {
     std::function<bool()> is_current;
     /// Gets the height of a final block that is unreadable.
     std::function<void(Height)> repair_block;
+    FinalBlockImporter::Host import_host;
   };
 
   explicit ReplicaFeed(Dependencies dependencies);
@@ -35,6 +36,7 @@ class ReplicaFeed {
   /// Must follow each change of the holder's own status in its PeerTable.
   void broadcast_status();
   size_t get_replica_count() const { return slots_by_client_.size(); }
+  FinalBlockImporter& get_importer() { return importer_; }
 
  private:
   struct Slot {
@@ -74,6 +76,7 @@ class ReplicaFeed {
   PeerTable replicas_{tunnel_.get_runtime(), replica_count_max, non_member_index};
   HolderContext context_{tunnel_.get_runtime(), holder_.chain, non_member_index, holder_.key, replicas_, [] {}};
   RecoveryContext recovery_;
+  FinalBlockImporter importer_{recovery_, dependencies_.import_host};
   /// Created for the first replica, because they have threads.
   std::optional<Servers> servers_;
   /// The last finalized blocks, which every replica is about to request.

@@ -11,6 +11,8 @@ class ConsensusEngine : public Node {
   virtual ConsensusState get_consensus_state() const = 0;
   /// `recovery` is verified, and for this epoch. `is_named` says that its process_ids has this process.
   virtual void apply_recovery(const HaltRecovery& recovery, bool is_named) = 0;
+  /// Precedes the get_consensus_state() that answers a verified survey.
+  virtual void on_survey_received() {}
   /// Precedes apply_recovery().
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
   /// Passes the unverified `operation` to a holder. Returns the number of a GenerationAnnouncement.

@@ -117,6 +117,14 @@ void Follower::add_header(const BlockHeader& header) {
   if (header.height <= finality_.get_target_height()) finality_.advance();
 }
 
+void Follower::add_finality_proof(FinalityProof proof) {
+  const BlockHeader parent = headers_.get_final_header();
+  std::erase_if(proof.headers, [&](const BlockHeader& header) { return header.height <= parent.height; });
+  if (proof.headers.empty() || !verify_header_parent(parent, proof.headers.front())) return;
+  finality_.add_proof(proof);
+  restore_state(proof.certificate.vote.rank.view, proof.certificate);
+}
+
 void Follower::restart_challenge_routing() {
   restart_.report_challenge(get_pending_join().has_value());
   challenge_router_.restart_routing();

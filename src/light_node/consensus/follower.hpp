@@ -68,6 +68,8 @@ class Follower {
   /// Adopts what this node read from its own disk, unless it is from another epoch.
   void restore_state(View view, const QuorumCertificate& certificate);
   void add_header(const BlockHeader& header);
+  /// See ProducerConsensus.
+  void add_finality_proof(FinalityProof proof);
   /// Returns the result of VotingRules::accept_vote() for the verified `proposal`, and reports a lock that refuses it.
   /// Returns nothing while it fetches the headers that decide it; repeat the call then.
   std::optional<Status> apply_voting_rules(VotingRules& rules, const ProposalPool::Entry& proposal);

@@ -37,6 +37,8 @@ class EngineSequence final : public ProducerConsensus {
 
   void notify_extension_available() override { engine_->notify_extension_available(); }
   void add_executed_header(const BlockHeader& header) override { engine_->add_executed_header(header); }
+  void add_finality_proof(const FinalityProof& proof) override { engine_->add_finality_proof(proof); }
+  Vote get_highest_vote() const override { return engine_->get_highest_vote(); }
   void suspect_leader(std::string_view reason) override { engine_->suspect_leader(reason); }
   void start_draining() override { engine_->start_draining(); }
   void set_leader_preference(LeaderPreference preference) override {

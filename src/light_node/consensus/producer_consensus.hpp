@@ -61,6 +61,8 @@ class ConsensusHost {
   virtual uint64_t adopt_generation_start(const StartGeneration& /*operation*/) { return 0; }
   /// Returns the highest generation number that the holder has synced or finalized.
   virtual uint64_t get_generation_number() const { return 0; }
+  /// See ConsensusEngine.
+  virtual void on_survey_received() {}
   /// Returns all of a report's inventory but its certificate and timestamp.
   virtual HolderInventory collect_inventory(Height /*final_height*/) { return {}; }
   /// `proof` continues the previous one, and is already readable from the HeaderStore.
@@ -111,6 +113,11 @@ class ProducerConsensus : public TransportHandler {
   /// Supplies a header that this producer computed, so that it can link certificates and serve validators even if every
   /// copy of the proposal was lost.
   virtual void add_executed_header(const BlockHeader& header) = 0;
+  /// Supplies a verified proof from outside the membership. It is ignored unless it extends the final header, and may
+  /// be while another is being appended.
+  virtual void add_finality_proof(const FinalityProof& proof) = 0;
+  /// Returns the vote of the highest certificate of the current epoch.
+  virtual Vote get_highest_vote() const = 0;
   /// Supplies the delta of an epoch's last block, each time that block is executed. Once `header` is final and a
   /// release quorum has synced its certificate, consensus assembles the hand-over.
   virtual void add_membership_delta(const BlockHeader& header, MembershipDelta delta) = 0;

@@ -71,6 +71,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   void add_executed_header(const BlockHeader& header) override { follower_.add_header(header); }
+  void add_finality_proof(const FinalityProof& proof) override { follower_.add_finality_proof(proof); }
+  Vote get_highest_vote() const override { return follower_.get_highest_certificate().vote; }
 
   void suspect_leader(std::string_view reason) override {
     // Until the host learns of a new view, it still reports on the previous leader.
@@ -106,6 +108,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     return host_.adopt_generation_start(operation);
   }
 
+  void on_survey_received() override { host_.on_survey_received(); }
   void on_recovery_adopted(const SignedRecovery& recovery) override { host_.on_recovery_adopted(recovery); }
 
   void apply_recovery(const HaltRecovery& recovery, bool /*is_named*/) override {

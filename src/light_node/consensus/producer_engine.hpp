@@ -25,6 +25,8 @@ class ProducerEngine : public ConsensusEngine {
 
   virtual void notify_extension_available() = 0;
   virtual void add_executed_header(const BlockHeader& header) = 0;
+  virtual void add_finality_proof(const FinalityProof& proof) = 0;
+  virtual Vote get_highest_vote() const = 0;
   virtual void suspect_leader(std::string_view reason) = 0;
   virtual void set_leader_preference(LeaderPreference preference) = 0;
 };

@@ -71,6 +71,7 @@ Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options,
     for (const NodeRole role : member_roles) {
       std::ranges::move(cluster.list_reachable_urls(role), std::back_inserter(*urls));
     }
+    std::ranges::move(cluster.list_reachable_urls(NodeRole::replica), std::back_inserter(*urls));
   }
   std::vector<StoredTip> tips;
   const std::vector<NodeReport> reports = fetch_node_reports(*urls);
@@ -93,7 +94,7 @@ Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options,
                         name, (*urls)[url_index]);
     }
     tips.push_back({fmt::format("{} at {}", name, (*urls)[url_index]), get_stored_epoch(report),
-                    get_number(report, "stored_final_height")});
+                    get_number(report, "stored_final_height"), role_name == "replica"});
   }
   return tips;
 }

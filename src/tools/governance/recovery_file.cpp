@@ -128,7 +128,7 @@ Status RecoveryDraft::check_certificates(std::span<const QuorumCertificate> cert
 }
 
 Status RecoveryDraft::check_stored_tip(const StoredTip& tip) const {
-  const Height lock_height = get_recovery().locked_block.key.height;
+  const Height lock_height = tip.is_replica ? get_kept_height() : get_recovery().locked_block.key.height;
   if (tip.epoch <= chain->membership.epoch && tip.final_height <= lock_height) return {};
   return make_error("recovery_outdated",
                     "{} has stored epoch {} and final height {}, above the recovery's epoch {} and lock at height {}. "

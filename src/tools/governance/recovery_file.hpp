@@ -24,6 +24,8 @@ struct StoredTip {
   std::string node_name;
   Epoch epoch = 0;
   Height final_height = 0;
+  /// A replica can have finalized blocks whose certificate also covers one that no disk has.
+  bool is_replica = false;
 };
 
 /// A recovery that is consistent with its reports and has only valid signatures, but possibly too few.
@@ -52,6 +54,7 @@ struct RecoveryDraft {
   /// Fails with "recovery_outdated" if the recovery could revert what one of the verified `certificates` finalizes.
   Status check_certificates(std::span<const QuorumCertificate> certificates) const;
   /// Fails with "recovery_outdated" if `tip` has a later epoch than the recovery, or a height above its locked block.
+  /// For a replica, the kept blocks count too.
   Status check_stored_tip(const StoredTip& tip) const;
 };
 

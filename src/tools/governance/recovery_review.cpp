@@ -77,7 +77,8 @@ void add_stored_block_warnings(const RecoveryDraft& draft, RecoveryReview& revie
   }
   if (!names.empty()) {
     review.warnings.push_back(
-        {"blocks_unlisted", fmt::format("{} had not read their blocks yet, or have over {} above their final height. "
+        {"blocks_unlisted", fmt::format("{} had not read their blocks yet, had not got all final blocks of a connected "
+                                        "replica, or have over {} blocks above their final height. "
                                         "The recovery keeps only listed blocks; draft with more --survey-seconds.",
                                         format_names(names), stored_block_count_max)});
   }

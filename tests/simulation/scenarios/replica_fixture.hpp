@@ -76,6 +76,8 @@ class ReplicaClient final : public TransportHandler {
 struct LinkFaults {
   /// Returns false for a message that the holder ignores.
   std::function<bool(uint32_t holder_index, Channel, ByteSpan)> accept_request = [](auto...) { return true; };
+  /// If set, it can change what the replica sends in its tunnels.
+  std::function<void(Channel, Bytes&)> edit_request;
   /// Can change what a holder sends in its tunnel. It returns false to withhold the message.
   std::function<bool(uint32_t holder_index, Channel, Bytes&)> edit_response = [](auto&&...) { return true; };
   /// Set by the running replica. Delivers a message as if the holder had sent it.
@@ -95,6 +97,12 @@ class FaultyHolderLinks final : public ForwardingTransport {
         channel == Channel::replication ? Tunnel::decode_frame(*message).value() : Tunnel::Frame{channel, *message};
     if (peer.role == NodeRole::producer && !faults_.accept_request(peer.index, frame.channel, frame.message))
       return true;
+    if (channel == Channel::replication && faults_.edit_request) {
+      Bytes bytes(frame.message.begin(), frame.message.end());
+      faults_.edit_request(frame.channel, bytes);
+      bytes.push_back(static_cast<uint8_t>(frame.channel));
+      message = std::make_shared<const Bytes>(std::move(bytes));
+    }
     return ForwardingTransport::send(peer, channel, std::move(message));
   }
 

@@ -1,0 +1,137 @@
+// Restores of all members, after which only a replica has the latest final blocks.
+
+#include "simulation/recovery_operator.hpp"
+#include "simulation/scenarios/replica_fixture.hpp"
+
+namespace proofledger {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+
+class SurvivingReplicaTest : public ReplicaTest {
+ protected:
+  SurvivingReplicaTest() {
+    for (uint32_t index = 0; index < 4; ++index) backups.push_back(get_holder(index).back_up_disk());
+    cluster.run_for(2s);
+  }
+
+  /// Sets `replica_height`.
+  void restore_members() {
+    cluster.stop_load();
+    cluster.finish();
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::prover) member.host.crash();
+    }
+    cluster.run_for(1s);
+    replica.wait_until_current();
+    replica_height = replica.get_number("finalized_height");
+    for (ClusterMember& member : cluster.get_members()) {
+      const auto [role, index] = member.get_id();
+      member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
+    }
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    cluster.run_for(5s);
+  }
+
+  RecoveryDraft create_draft() { return governance.create_draft({.accepted_warnings = {"witnesses_missing"}}); }
+
+  void expect_no_import() {
+    for (uint32_t index = 0; index < 4; ++index) {
+      EXPECT_LT(get_holder(index).get_number("last_header_height"), replica_height);
+    }
+  }
+
+  /// The cluster's checkers fail if a final block is replaced.
+  void expect_lossless_recovery() {
+    const RecoveryDraft draft = create_draft();
+    EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+    EXPECT_EQ(draft.generation.value().start.generation.lock_height, replica_height);
+    ASSERT_TRUE(governance.apply_draft(draft));
+    wait_for_progress(30s);
+    replica.wait_until_current();
+    expect_current_read();
+    EXPECT_EQ(replica.get_number("abandoned_chains_total"), 0);
+  }
+
+  std::vector<DiskBackup> backups;
+  Height replica_height = 0;
+  RecoveryOperator governance{cluster};
+};
+
+TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksOnceTheyAreSurveyed) {
+  restore_members();
+  expect_no_import();
+  expect_lossless_recovery();
+}
+
+TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksAcrossAMembershipChange) {
+  apply_change({.producers = {{3, cluster.get_chain().membership.producers[3]}}});
+  cluster.run_for(1s);
+  restore_members();
+  expect_lossless_recovery();
+}
+
+TEST_F(SurvivingReplicaTest, AnswerAboveTheMessageSizeOfAClientArrives) {
+  size_t chunk_count = 0;
+  faults.accept_request = [&](uint32_t, Channel channel, ByteSpan message) {
+    if (channel != Channel::replication) return true;
+    const auto chunk = decode_alternative<ReplicationMessage, FinalBlocksChunk>(message);
+    if (chunk && !chunk->is_last) ++chunk_count;
+    return true;
+  };
+  cluster.start_load({.transactions_per_second = 3000});
+  cluster.run_for(4s);
+  restore_members();
+  expect_lossless_recovery();
+  EXPECT_GE(chunk_count, 2);
+}
+
+TEST_F(SurvivingReplicaTest, DraftWarnsWhileItsBlocksDoNotArrive) {
+  restore_members();
+  faults.accept_request = [](uint32_t, Channel channel, ByteSpan message) {
+    return channel != Channel::replication || !has_alternative_tag<ReplicationMessage, FinalBlocksChunk>(message);
+  };
+  EXPECT_THAT(governance.list_warnings(create_draft()), Contains("blocks_unlisted"));
+  expect_no_import();
+  faults = {};
+  expect_lossless_recovery();
+}
+
+TEST_F(SurvivingReplicaTest, ForgedAnswersAreNotImported) {
+  const std::array<void (*)(FinalBlocks&), 2> edits{
+      [](FinalBlocks& answer) { ++answer.proof.certificate.vote.rank.round; },
+      [](FinalBlocks& answer) { std::ranges::reverse(answer.blocks); }};
+  restore_members();
+  for (const auto edit : edits) {
+    faults.edit_request = [edit](Channel channel, Bytes& bytes) {
+      auto chunk = decode_alternative<ReplicationMessage, FinalBlocksChunk>(bytes);
+      if (channel != Channel::replication || !chunk) return;
+      FinalBlocks answer = decode<FinalBlocks>(chunk->bytes).value();
+      edit(answer);
+      chunk->bytes = encode(answer);
+      bytes = encode(ReplicationMessage(*chunk));
+    };
+    replica.host.restart();
+    cluster.run_for(2s);
+    EXPECT_THAT(governance.list_warnings(create_draft()), Contains("blocks_unlisted"));
+    expect_no_import();
+  }
+}
+
+TEST_F(SurvivingReplicaTest, ChainThatARecoveryHasGivenUpIsNotImported) {
+  restore_members();
+  replica.host.crash();
+  const RecoveryDraft draft = create_draft();
+  // No block becomes final without the validators, so the holders stay as they are just after a recovery.
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::validator) member.host.crash();
+  }
+  ASSERT_TRUE(governance.apply_draft(draft));
+  replica.start_if_stopped();
+  create_draft();
+  expect_no_import();
+}
+
+}  // namespace
+}  // namespace proofledger
