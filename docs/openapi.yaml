@@ -1125,6 +1125,7 @@ components:
         custody_policy: {$ref: "#/components/schemas/CustodyPolicy"}
         governance: {$ref: "#/components/schemas/GovernanceUpdate"}
         aggregators: {type: array, items: {$ref: "#/components/schemas/SlotUpdate"}}
+        release: {type: string, description: "The release that the next epoch runs, such as 0.4"}
     SlotUpdate:
       type: object
       required: [index]

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "chain/membership_json.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -65,7 +66,7 @@ TEST_F(MembershipDeltaTest, AggregatorsHaveOneEncoding) {
   membership.aggregators = {make_test_aggregator(0)};
   EXPECT_EQ(decode<Membership>(encode(membership)).value().aggregators, membership.aggregators);
 
-  for (const uint8_t flags : {uint8_t{2}, uint8_t{4}}) {
+  for (const uint8_t flags : {uint8_t{2}, uint8_t{8}}) {
     flagged = encode(MembershipDelta());
     flagged.back() = flags;
     flagged.resize(flagged.size() + sizeof(uint32_t));
@@ -73,6 +74,34 @@ TEST_F(MembershipDeltaTest, AggregatorsHaveOneEncoding) {
   }
   const MembershipDelta delta{.governance = GovernanceUpdate(), .aggregators = {{0, make_test_aggregator(0)}}};
   EXPECT_EQ(decode<MembershipDelta>(encode(delta)).value(), delta);
+}
+
+TEST_F(MembershipDeltaTest, ReleaseOnlyRises) {
+  EXPECT_EQ(apply_delta({.release = initial_release}), "membership_delta_invalid");
+  ASSERT_EQ(apply_delta({.release = ReleaseNumber{0, 10}}), "ok");
+  ASSERT_EQ(apply_delta({}), "ok");
+  EXPECT_EQ(format_release(membership.release), "0.10");
+  EXPECT_EQ(apply_delta({.release = ReleaseNumber{0, 9}}), "membership_delta_invalid");
+  EXPECT_EQ(apply_delta({.release = ReleaseNumber{1, 0}}), "ok");
+}
+
+TEST_F(MembershipDeltaTest, ReleaseHasOneEncoding) {
+  const Bytes initial_bytes = encode(membership);
+  EXPECT_FALSE(write_json(membership).as_object().contains("release"));
+  membership.release = {0, 4};
+  Bytes bytes = encode(membership);
+  ASSERT_EQ(bytes.size(), initial_bytes.size() + 8);
+  EXPECT_EQ(decode<Membership>(bytes).value().release, membership.release);
+  EXPECT_EQ(write_json(membership).at("release"), "0.4");
+  EXPECT_EQ(read_json<Membership>(write_json(membership), "membership").value().release, membership.release);
+  bytes[bytes.size() - 4] = 3;
+  EXPECT_EQ(get_error_code(decode<Membership>(bytes)), "malformed");
+
+  const MembershipDelta delta{.aggregators = {{0, make_test_aggregator(0)}}, .release = membership.release};
+  EXPECT_EQ(decode<MembershipDelta>(encode(delta)).value(), delta);
+  for (const char* text : {"", "4", "0.4.0", "0.04", "-1.0", "0.4294967296", "../0.4"}) {
+    EXPECT_EQ(get_error_code(parse_release(text)), "release_invalid") << text;
+  }
 }
 
 TEST_F(MembershipDeltaTest, ListGrowsOnlyWithoutVacantSlot) {

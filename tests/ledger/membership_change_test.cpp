@@ -85,6 +85,23 @@ TEST_F(MembershipChangeTest, ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVer
   EXPECT_EQ(evaluate_transaction(transaction, context, state), ExecutionResult(Outcome::applied));
 }
 
+TEST_F(MembershipChangeTest, Over64NewVotingKeysApplyOnlyFromRulesVersion3) {
+  MembershipDelta delta{.validators = {{0, make_test_validator(0, 1000)}}};
+  const auto first_index = static_cast<uint32_t>(chain.membership.validators.size());
+  for (uint32_t index = first_index; index < first_index + 65; ++index) {
+    delta.validators.push_back({index, make_test_validator(index)});
+  }
+  const auto is_applied = [&](RulesVersion version) {
+    ledger.executor->roll_back(0);
+    return ledger.executor->execute_block(make_test_block(ledger.block_keys[0], {sign_delta(0, delta)}, 0, version))
+        ->change_index.has_value();
+  };
+  EXPECT_FALSE(is_applied(RulesVersion::version_2));
+  EXPECT_TRUE(is_applied(RulesVersion::version_3));
+  delta.validators.pop_back();
+  EXPECT_TRUE(is_applied(RulesVersion::version_2));
+}
+
 TEST_F(MembershipChangeTest, CertifiedHeaderDecidesOnlyAMixedOrderKeyUnderRulesVersion1) {
   const auto is_applied = [&](const PublicKey& key, RulesVersion version, const std::optional<Hash>& certified_hash) {
     const Transaction change = sign_delta(0, {.governance = GovernanceUpdate{{key}, 1}});

@@ -1,13 +1,14 @@
 // The rules of a membership change, from docs/operate/membership.md and docs/reference/formats.md.
 import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange } from "../format/api.js";
 import { applyDelta, computeGovernanceMessage, encodeDelta, getMemberKey, hasCustody } from "../format/membership.js";
-import { hasQuorum, isOccupied, MEMBER_LISTS } from "../format/membership.js";
+import { hasQuorum, isOccupied, MEMBER_LISTS, parseRelease } from "../format/membership.js";
 import { verifySignature } from "../format/transaction.js";
 import { hasProofOfPossession } from "../format/voting-key.js";
 
-const NEW_VOTING_KEY_COUNT_MAX = 64;
+const NEW_VOTING_KEY_COUNT_MAX = 256;
 const DELTA_SIZE_MAX = 65_536;
 const HOLDER_COUNT_MIN = 3;
+const INITIAL_RELEASE = "0.3";
 
 export function hasGovernanceSignatures(
   membership: Membership,
@@ -76,7 +77,7 @@ function evaluateTransitionRules(before: Membership, after: Membership): Record<
       (list) =>
         listSlots(after, list).length === listSlots(before, list).length || listSlots(after, list).every(isOccupied),
     ),
-    "at most 64 voting keys are new": newValidators.length <= NEW_VOTING_KEY_COUNT_MAX,
+    "at most 256 voting keys are new": newValidators.length <= NEW_VOTING_KEY_COUNT_MAX,
     "a new voting key has a proof of possession": newValidators.every(hasProofOfPossession),
     "the staying validators have a quorum": hasQuorum(after, keepsVotingKey),
     "the staying holders have custody": hasCustody(after, isStaying),
@@ -87,12 +88,19 @@ function evaluateTransitionRules(before: Membership, after: Membership): Record<
   };
 }
 
+function isLaterRelease(release: string, activeRelease: string): boolean {
+  const activeParts = parseRelease(activeRelease);
+  const differences = parseRelease(release).map((part, index) => part - (activeParts[index] ?? 0));
+  return (differences.find(Boolean) ?? 0) > 0;
+}
+
 /** Returns the first rule that `delta` breaks. */
 export function findBrokenRule(before: Membership, delta: Delta): string | undefined {
   try {
     const after = applyDelta(before, delta);
     const rules = {
       "a delta has at most 65,536 bytes": encodeDelta(delta).length <= DELTA_SIZE_MAX,
+      "the release rises": !delta.release || isLaterRelease(delta.release, before.release ?? INITIAL_RELEASE),
       ...evaluateMembershipRules(after),
       ...evaluateTransitionRules(before, after),
     };

@@ -412,6 +412,7 @@ export interface Delta {
   custody_policy?: Membership["custody_policy"];
   governance?: { keys: Hex[]; threshold: number };
   aggregators?: SlotUpdate<Aggregator>[];
+  release?: string;
 }
 
 export interface MembershipChange {
@@ -433,6 +434,7 @@ export interface Membership {
   governance_keys: Hex[];
   governance_threshold: number;
   aggregators?: Aggregator[];
+  release?: string;
 }
 
 export interface Genesis {

@@ -60,15 +60,24 @@ function encodeGovernance({ keys, threshold }: NonNullable<Delta["governance"]>)
   return [encodeList(keys, (key) => [parseHex(key)]), encodeUint32(threshold)];
 }
 
+export function parseRelease(release: string): number[] {
+  return release.split(".").map(Number);
+}
+
+function encodeRelease(release: string | undefined): Buffer[] {
+  return release ? parseRelease(release).map(encodeUint32) : [];
+}
+
 export function encodeMembership(membership: Membership): Buffer[] {
-  const { aggregators = [] } = membership;
-  const threshold = membership.governance_threshold + (aggregators.length > 0 ? 2 ** 31 : 0);
+  const { aggregators = [], release } = membership;
+  const threshold = membership.governance_threshold + (aggregators.length > 0 ? 2 ** 31 : 0) + (release ? 2 ** 30 : 0);
   return [
     encodeUint64(membership.epoch),
     ...MEMBER_LISTS.map((list) => encodeList<Member>(membership[list], encodeMember)),
     ...encodePolicy(membership.custody_policy),
     ...encodeGovernance({ keys: membership.governance_keys, threshold }),
     ...(aggregators.length > 0 ? [encodeList<Member>(aggregators, encodeMember)] : []),
+    ...encodeRelease(release),
   ];
 }
 
@@ -81,14 +90,15 @@ export function encodeDelta(delta: Delta): Buffer {
     encodeUint32(index),
     ...encodeOptional(member, encodeMember),
   ];
-  const { governance, aggregators = [] } = delta;
+  const { governance, aggregators = [], release } = delta;
   return Buffer.concat([
     encodeUint64(delta.epoch),
     ...MEMBER_LISTS.map((list) => encodeList(delta[list], encodeUpdate)),
     ...encodeOptional(delta.custody_policy, encodePolicy),
-    encodeUint8((governance ? 1 : 0) + (aggregators.length > 0 ? 2 : 0)),
+    encodeUint8((governance ? 1 : 0) + (aggregators.length > 0 ? 2 : 0) + (release ? 4 : 0)),
     ...(governance ? encodeGovernance(governance) : []),
     ...(aggregators.length > 0 ? [encodeList(aggregators, encodeUpdate)] : []),
+    ...encodeRelease(release),
   ]);
 }
 
@@ -127,6 +137,7 @@ function updateSlots<T>(slots: T[], updates: SlotUpdate<T>[], vacantSlot: T): T[
 /** Throws if a slot index is invalid. The other rules are in change-rules.ts. */
 export function applyDelta(membership: Membership, delta: Delta): Membership {
   const aggregators = updateSlots(membership.aggregators ?? [], delta.aggregators ?? [], VACANT_SLOTS.aggregators);
+  const release = delta.release ?? membership.release;
   return {
     epoch: String(BigInt(membership.epoch) + 1n),
     validators: updateSlots(membership.validators, delta.validators, VACANT_SLOTS.validators),
@@ -136,6 +147,7 @@ export function applyDelta(membership: Membership, delta: Delta): Membership {
     governance_keys: delta.governance?.keys ?? membership.governance_keys,
     governance_threshold: delta.governance?.threshold ?? membership.governance_threshold,
     ...(aggregators.length > 0 && { aggregators }),
+    ...(release !== undefined && { release }),
   };
 }
 

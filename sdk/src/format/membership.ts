@@ -45,6 +45,24 @@ function defineTrailingList<Element>(list: Codec<Element[]>): Codec<Element[] | 
   };
 }
 
+/** Defines a release such as "0.4". It has no bytes if it is absent or `omittedValue`. Another field has its flag. */
+function defineTrailingRelease(omittedValue?: string): Codec<string | undefined> {
+  return {
+    parse(json, path) {
+      if (json === undefined || json === omittedValue) return undefined;
+      const release = text.parse(json, path);
+      const [majorVersion, minorVersion] = /^(0|[1-9]\d*)\.(0|[1-9]\d*)$/.exec(release)?.slice(1) ?? [];
+      for (const part of [majorVersion, minorVersion]) uint32.parse(Number(part), path);
+      return release;
+    },
+    write(writer, value) {
+      for (const part of value?.split(".") ?? []) uint32.write(writer, Number(part));
+    },
+  };
+}
+
+const initialRelease = "0.3";
+
 const membershipFields = defineStructure({
   epoch: uint64,
   validators: defineList(validator),
@@ -54,16 +72,19 @@ const membershipFields = defineStructure({
   governance_keys: defineList(bytes32),
   governance_threshold: uint32,
   aggregators: defineTrailingList(defineList(aggregator)),
+  release: defineTrailingRelease(initialRelease),
 });
 export type Membership = ValueOf<typeof membershipFields>;
 
 const thresholdAggregatorFlag = 2 ** 31;
+const thresholdReleaseFlag = 2 ** 30;
 
 export const membershipCodec: Codec<Membership> = {
   parse: (json, path) => membershipFields.parse(json, path),
   write(writer, value) {
-    const flag = value.aggregators?.length ? thresholdAggregatorFlag : 0;
-    membershipFields.write(writer, { ...value, governance_threshold: value.governance_threshold + flag });
+    const flags =
+      (value.aggregators?.length ? thresholdAggregatorFlag : 0) + (value.release ? thresholdReleaseFlag : 0);
+    membershipFields.write(writer, { ...value, governance_threshold: value.governance_threshold + flags });
   },
 };
 
@@ -88,22 +109,27 @@ const deltaPrefixFields = {
 const deltaPrefix = defineStructure(deltaPrefixFields);
 const governanceUpdate = defineStructure({ keys: defineList(bytes32), threshold: uint32 });
 const aggregatorUpdates = defineTrailingList(defineSlotUpdates(aggregator));
+const releaseUpdate = defineTrailingRelease();
 const deltaFields = defineStructure({
   ...deltaPrefixFields,
   governance: defineOptional(governanceUpdate),
   aggregators: aggregatorUpdates,
+  release: releaseUpdate,
 });
 export type MembershipDelta = ValueOf<typeof deltaFields>;
 
 const deltaAggregatorFlag = 2;
+const deltaReleaseFlag = 4;
 
 export const membershipDeltaCodec: Codec<MembershipDelta> = {
   parse: (json, path) => deltaFields.parse(json, path),
   write(writer, value) {
     deltaPrefix.write(writer, value);
-    uint8.write(writer, Number(value.governance !== undefined) + (value.aggregators?.length ? deltaAggregatorFlag : 0));
+    const flags = (value.aggregators?.length ? deltaAggregatorFlag : 0) + (value.release ? deltaReleaseFlag : 0);
+    uint8.write(writer, Number(value.governance !== undefined) + flags);
     if (value.governance) governanceUpdate.write(writer, value.governance);
     aggregatorUpdates.write(writer, value.aggregators);
+    releaseUpdate.write(writer, value.release);
   },
 };
 
@@ -140,6 +166,7 @@ export function hashMembership(membership: Membership): string {
 /** Checks only the delta's form. The caller compares the result's hash with a final header. */
 export function applyMembershipDelta(membership: Membership, delta: MembershipDelta): Membership {
   const aggregators = applySlotUpdates(membership.aggregators ?? [], delta.aggregators ?? [], vacantAggregator);
+  const release = delta.release ?? membership.release;
   return {
     epoch: String(BigInt(membership.epoch) + 1n),
     validators: applySlotUpdates(membership.validators, delta.validators, vacantValidator),
@@ -149,6 +176,7 @@ export function applyMembershipDelta(membership: Membership, delta: MembershipDe
     governance_keys: delta.governance?.keys ?? membership.governance_keys,
     governance_threshold: delta.governance?.threshold ?? membership.governance_threshold,
     ...(aggregators.length > 0 && { aggregators }),
+    ...(release !== undefined && { release }),
   };
 }
 

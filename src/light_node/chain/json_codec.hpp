@@ -160,7 +160,7 @@ struct JsonCodec<Value> {
     boost::mp11::mp_for_each<Fields>([&](auto field) {
       const auto& member = value.*field.pointer;
       if constexpr (may_omit<decltype(field)>) {
-        if (member == std::remove_cvref_t<decltype(member)>()) return;
+        if (member == Value().*field.pointer) return;
       }
       write_field(object, field.name, member);
     });

@@ -15,6 +15,7 @@ constexpr uint32_t copy_count_min = 3;
 /// The longest DNS name, a colon and a port.
 constexpr size_t address_size_max = 253 + 6;
 constexpr uint32_t has_aggregators_bit = uint32_t{1} << 31;
+constexpr uint32_t has_release_bit = uint32_t{1} << 30;
 constexpr ErrorCode error_code = "membership_invalid";
 
 bool is_valid_address(std::string_view address) {
@@ -118,19 +119,27 @@ Status validate_custody_policy(const Membership& membership) {
 
 void Membership::encode_to(Writer& writer) const {
   const auto write_fields = [&](const auto&... fields) { (writer.write(fields), ...); };
-  write_fields(epoch, validators, producers, provers, custody_policy, governance_keys);
-  if (aggregators.empty()) return writer.write(governance_threshold);
-  write_fields(governance_threshold | has_aggregators_bit, aggregators);
+  const uint32_t flags =
+      (aggregators.empty() ? 0 : has_aggregators_bit) | (release == initial_release ? 0 : has_release_bit);
+  write_fields(epoch, validators, producers, provers, custody_policy, governance_keys, governance_threshold | flags);
+  if (!aggregators.empty()) writer.write(aggregators);
+  if (release != initial_release) writer.write(release);
 }
 
 void Membership::decode_from(Reader& reader) {
+  *this = {};
   const auto read_fields = [&](auto&... fields) { (reader.read(fields), ...); };
   read_fields(epoch, validators, producers, provers, custody_policy, governance_keys, governance_threshold);
-  aggregators.clear();
-  if ((governance_threshold & has_aggregators_bit) == 0) return;
-  governance_threshold &= ~has_aggregators_bit;
-  reader.read(aggregators);
-  if (aggregators.empty()) reader.fail("list of aggregators is empty");
+  const uint32_t flags = governance_threshold & (has_aggregators_bit | has_release_bit);
+  governance_threshold &= ~flags;
+  if ((flags & has_aggregators_bit) != 0) {
+    reader.read(aggregators);
+    if (aggregators.empty()) reader.fail("list of aggregators is empty");
+  }
+  if ((flags & has_release_bit) != 0) {
+    reader.read(release);
+    if (release == initial_release) reader.fail("release is the initial one");
+  }
 }
 
 CustodyPolicy make_default_custody_policy(std::span<const ProducerMember> producers) {
@@ -161,6 +170,10 @@ Status validate_membership(const Membership& membership) {
   if (membership.governance_threshold > key_count || (key_count != 0 && membership.governance_threshold == 0)) {
     return make_error(error_code, "governance_threshold is {} with {} governance_keys", membership.governance_threshold,
                       key_count);
+  }
+  if (membership.release < initial_release) {
+    return make_error(error_code, "release is {}, expected at least {}", format_release(membership.release),
+                      format_release(initial_release));
   }
   return validate_custody_policy(membership);
 }

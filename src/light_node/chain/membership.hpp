@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "chain/block_header.hpp"
+#include "chain/release_number.hpp"
 #include "crypto/bls.hpp"
 #include "crypto/ed25519.hpp"
 
@@ -79,9 +80,11 @@ struct Membership {
   std::vector<PublicKey> governance_keys;
   uint32_t governance_threshold = 0;
   std::vector<AggregatorMember> aggregators;
+  /// Only programs of this release run the epoch.
+  ReleaseNumber release = initial_release;
 
-  /// `aggregators` is encoded only if it has a slot, which the top bit of `governance_threshold` then says. That
-  /// preserves the hashes of versions before 0.3.0.
+  /// `aggregators` is encoded only if it has a slot, and `release` only if it is not the initial one. Bits 31 and 30 of
+  /// `governance_threshold` then say so. That preserves the hashes of versions before 0.3.0.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
 };

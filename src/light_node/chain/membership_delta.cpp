@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/hex.hpp"
+#include "base/parallel.hpp"
 #include "chain/custody.hpp"
 
 namespace proofledger {
@@ -13,6 +14,8 @@ constexpr ErrorCode malformed_code = "membership_delta_invalid";
 constexpr ErrorCode continuity_code = "membership_change_unsafe";
 constexpr uint8_t has_governance_bit = 1;
 constexpr uint8_t has_aggregators_bit = 2;
+constexpr uint8_t has_release_bit = 4;
+constexpr size_t earlier_new_voting_key_count_max = 64;
 
 Status check_delta_epoch(const Membership& membership, const MembershipDelta& delta) {
   if (delta.epoch != membership.epoch) {
@@ -78,15 +81,20 @@ bool is_voting_key_retained(const Membership& current, const Membership& next, s
   return index < current.validators.size() && current.validators[index].voting_key == next.validators[index].voting_key;
 }
 
-Status check_voting_keys(const Membership& current, const Membership& next, const MembershipDelta& delta) {
+std::vector<const ValidatorUpdate*> list_new_voting_keys(const Membership& current, const MembershipDelta& delta) {
   std::vector<const ValidatorUpdate*> additions;
   for (const ValidatorUpdate& update : delta.validators) {
-    if (update.member &&
-        !(is_voting_key_retained(current, next, update.index) &&
-          current.validators[update.index].proof_of_possession == update.member->proof_of_possession)) {
-      additions.push_back(&update);
-    }
+    if (!update.member) continue;
+    const bool is_retained = update.index < current.validators.size() &&
+                             current.validators[update.index].voting_key == update.member->voting_key &&
+                             current.validators[update.index].proof_of_possession == update.member->proof_of_possession;
+    if (!is_retained) additions.push_back(&update);
   }
+  return additions;
+}
+
+Status check_voting_keys(const Membership& current, const MembershipDelta& delta) {
+  const std::vector<const ValidatorUpdate*> additions = list_new_voting_keys(current, delta);
   if (additions.size() > new_voting_key_count_max) {
     return make_error(malformed_code, "delta has {} new voting keys, expected at most {}", additions.size(),
                       new_voting_key_count_max);
@@ -96,8 +104,12 @@ Status check_voting_keys(const Membership& current, const Membership& next, cons
     if (std::ranges::count(current.validators, key, &ValidatorMember::voting_key) != 0) {
       return make_error(malformed_code, "voting_key {} changes its index or proof_of_possession", format_hex(key));
     }
-    PROOFLEDGER_RETURN_IF_ERROR(verify_voting_key(*update->member, update->index));
   }
+  std::vector<Status> statuses(additions.size());
+  run_in_parallel(additions.size(), get_core_count(), [&](size_t offset) {
+    statuses[offset] = verify_voting_key(*additions[offset]->member, additions[offset]->index);
+  });
+  for (const Status& key_status : statuses) PROOFLEDGER_RETURN_IF_ERROR(key_status);
   return {};
 }
 
@@ -148,11 +160,12 @@ Status check_holder_continuity(const Membership& current, const Membership& next
 
 void MembershipDelta::encode_to(Writer& writer) const {
   const auto write_fields = [&](const auto&... fields) { (writer.write(fields), ...); };
-  write_fields(
-      epoch, validators, producers, provers, custody_policy,
-      static_cast<uint8_t>((governance ? has_governance_bit : 0) | (aggregators.empty() ? 0 : has_aggregators_bit)));
+  write_fields(epoch, validators, producers, provers, custody_policy,
+               static_cast<uint8_t>((governance ? has_governance_bit : 0) |
+                                    (aggregators.empty() ? 0 : has_aggregators_bit) | (release ? has_release_bit : 0)));
   if (governance) writer.write(*governance);
   if (!aggregators.empty()) writer.write(aggregators);
+  if (release) writer.write(*release);
 }
 
 void MembershipDelta::decode_from(Reader& reader) {
@@ -160,11 +173,14 @@ void MembershipDelta::decode_from(Reader& reader) {
   uint8_t flags = 0;
   const auto read_fields = [&](auto&... fields) { (reader.read(fields), ...); };
   read_fields(epoch, validators, producers, provers, custody_policy, flags);
-  if (flags > (has_governance_bit | has_aggregators_bit)) return reader.fail("delta has an unknown flag");
+  if (flags > (has_governance_bit | has_aggregators_bit | has_release_bit))
+    return reader.fail("delta has an unknown flag");
   if ((flags & has_governance_bit) != 0) reader.read(governance.emplace());
-  if ((flags & has_aggregators_bit) == 0) return;
-  reader.read(aggregators);
-  if (aggregators.empty()) reader.fail("list of aggregator updates is empty");
+  if ((flags & has_aggregators_bit) != 0) {
+    reader.read(aggregators);
+    if (aggregators.empty()) reader.fail("list of aggregator updates is empty");
+  }
+  if ((flags & has_release_bit) != 0) reader.read(release.emplace());
 }
 
 Status apply_slot_updates(Membership& membership, const MembershipDelta& delta) {
@@ -181,6 +197,14 @@ Status apply_slot_updates(Membership& membership, const MembershipDelta& delta) 
     membership.governance_keys = delta.governance->keys;
     membership.governance_threshold = delta.governance->threshold;
   }
+  if (delta.release) {
+    // The active release may have stored formats that an earlier one cannot read.
+    if (*delta.release <= membership.release) {
+      return make_error(malformed_code, "release is {}, expected a later one than {}", format_release(*delta.release),
+                        format_release(membership.release));
+    }
+    membership.release = *delta.release;
+  }
   ++membership.epoch;
   return {};
 }
@@ -195,7 +219,7 @@ Result<Membership> apply_membership_delta(const Membership& membership, const Me
   PROOFLEDGER_RETURN_IF_ERROR(check_signing_keys(membership, next));
   PROOFLEDGER_RETURN_IF_ERROR(check_validator_continuity(membership, next));
   PROOFLEDGER_RETURN_IF_ERROR(check_holder_continuity(membership, next));
-  PROOFLEDGER_RETURN_IF_ERROR(check_voting_keys(membership, next, delta));
+  PROOFLEDGER_RETURN_IF_ERROR(check_voting_keys(membership, delta));
   return next;
 }
 
@@ -204,6 +228,10 @@ bool adds_mixed_order_key(const Membership& current, const Membership& next) {
   return std::ranges::any_of(map_key_slots(next), [&](const auto& entry) {
     return !current_slots.contains(entry.first) && !is_valid_public_key(entry.first);
   });
+}
+
+bool exceeds_earlier_voting_key_limit(const Membership& current, const MembershipDelta& delta) {
+  return list_new_voting_keys(current, delta).size() > earlier_new_voting_key_count_max;
 }
 
 Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta) {

@@ -53,9 +53,12 @@ struct MembershipDelta {
   std::optional<CustodyPolicy> custody_policy;
   std::optional<GovernanceUpdate> governance;
   std::vector<AggregatorUpdate> aggregators;
+  /// Activates a later release.
+  std::optional<ReleaseNumber> release;
 
-  /// `aggregators` is encoded only if it is not empty, which bit 1 of the presence byte of `governance` then says.
-  /// Versions before 0.3.0 refused that bit, so their blocks and hand-overs keep their meaning.
+  /// `aggregators` and `release` are encoded only if they are not empty, which bits 1 and 2 of the presence byte of
+  /// `governance` then say. Versions before 0.3.0 refused those bits, so their blocks and hand-overs keep their
+  /// meaning.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
   bool operator==(const MembershipDelta&) const = default;
@@ -63,8 +66,8 @@ struct MembershipDelta {
 
 /// Of the encoding.
 inline constexpr size_t membership_delta_size_max = 64 << 10;
-/// Bounds the pause at an epoch boundary: each proof of possession takes about 2 ms to verify.
-inline constexpr size_t new_voting_key_count_max = 64;
+/// Bounds the pause at an epoch boundary: each proof of possession takes about 2 ms of one core to verify.
+inline constexpr size_t new_voting_key_count_max = 256;
 
 /// Returns the next epoch's membership. Checks the delta's form, the whole result, the new keys with their proofs of
 /// possession, and that the members that stay can finalize blocks without the new ones.
@@ -73,6 +76,9 @@ Result<Membership> apply_membership_delta(const Membership& membership, const Me
 /// Returns true if `next` has a new Ed25519 key whose order is not prime. Under rules version 1, such a change applied
 /// or was skipped depending on the provers' version of libsodium. See journal/decisions/ledger/rules-version-2.md.
 bool adds_mixed_order_key(const Membership& current, const Membership& next);
+
+/// Returns true if `delta`, which is valid for `current`, has more new voting keys than rules versions 1 and 2 allowed.
+bool exceeds_earlier_voting_key_limit(const Membership& current, const MembershipDelta& delta);
 
 /// Checks only the delta's form. For a delta whose result a final header has already bound.
 Status apply_slot_updates(Membership& membership, const MembershipDelta& delta);

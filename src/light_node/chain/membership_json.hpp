@@ -7,6 +7,12 @@
 
 namespace proofledger {
 
+template <>
+struct JsonCodec<ReleaseNumber> {
+  static boost::json::value write(ReleaseNumber value) { return boost::json::value(format_release(value)); }
+  static Status read(const boost::json::value& json, const std::string& path, ReleaseNumber& value);
+};
+
 BOOST_DESCRIBE_STRUCT(Currency, (), (code, decimal_count, supply))
 BOOST_DESCRIBE_STRUCT(ValidatorMember, (), (identity_key, voting_key, proof_of_possession, stake, address))
 BOOST_DESCRIBE_STRUCT(ProducerMember, (), (identity_key, is_archive, failure_domain, address))
@@ -15,14 +21,14 @@ BOOST_DESCRIBE_STRUCT(AggregatorMember, (), (identity_key, failure_domain, addre
 BOOST_DESCRIBE_STRUCT(CustodyPolicy, (), (signer_count_min, failure_domain_count_min, archive_count_min))
 BOOST_DESCRIBE_STRUCT(Membership, (),
                       (epoch, validators, producers, provers, custody_policy, governance_keys, governance_threshold,
-                       aggregators))
+                       aggregators, release))
 BOOST_DESCRIBE_STRUCT(ValidatorUpdate, (), (index, member))
 BOOST_DESCRIBE_STRUCT(ProducerUpdate, (), (index, member))
 BOOST_DESCRIBE_STRUCT(ProverUpdate, (), (index, member))
 BOOST_DESCRIBE_STRUCT(AggregatorUpdate, (), (index, member))
 BOOST_DESCRIBE_STRUCT(GovernanceUpdate, (), (keys, threshold))
 BOOST_DESCRIBE_STRUCT(MembershipDelta, (),
-                      (epoch, validators, producers, provers, custody_policy, governance, aggregators))
+                      (epoch, validators, producers, provers, custody_policy, governance, aggregators, release))
 BOOST_DESCRIBE_STRUCT(GovernanceSignature, (), (key_index, signature))
 BOOST_DESCRIBE_STRUCT(MembershipChange, (), (delta, signatures))
 

@@ -82,6 +82,10 @@ std::optional<SkipReason> check_membership_change(const MembershipChange& change
   if (!next || (context.rejects_mixed_order_keys && adds_mixed_order_key(*context.membership, *next))) {
     return SkipReason::invalid_fields;
   }
+  if (context.rules_version <= RulesVersion::version_2 &&
+      exceeds_earlier_voting_key_limit(*context.membership, change.delta)) {
+    return SkipReason::invalid_fields;
+  }
   if (context.rules_version != RulesVersion::version_1 && !check_copy_guarantee(*context.membership, *next)) {
     return SkipReason::invalid_fields;
   }
