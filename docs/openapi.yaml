@@ -739,7 +739,7 @@ components:
   responses:
     CommonProblem:
       description: >-
-        An error that depends on the deployment or its load: 401 `unauthenticated`, 403 `forbidden` or `tls_required`,
+        An error that depends on the deployment or its load: 401 `unauthenticated` or `token_not_received`, 403 `forbidden` or `tls_required`,
         409 `chain_mismatch`, 410 `pruned` (the detail
         names the archives to ask), 429 `overloaded` or `quota_exceeded`, or a violated limit of the HTTP server.
         422 `answer_too_large` replaces a response of over 128 MiB: send the same rows in smaller requests.

@@ -62,14 +62,14 @@ Result<GrantPtr> authenticate_http_request(const AccessPolicy& policy, const Htt
 }
 
 std::optional<unsigned> find_access_status(const ErrorCode& error_code) {
-  if (error_code == "unauthenticated") return 401;
+  if (error_code == "unauthenticated" || error_code == "token_not_received") return 401;
   if (error_code == "forbidden" || error_code == "tls_required") return 403;
   if (error_code == "quota_exceeded") return 429;
   return {};
 }
 
 HttpResponse make_access_problem(const Error& error) {
-  return make_problem_response(find_access_status(error.code).value(), error, false);
+  return make_problem_response(find_access_status(error.code).value(), error, error.code == "token_not_received");
 }
 
 }  // namespace proofledger

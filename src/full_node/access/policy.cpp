@@ -30,6 +30,10 @@ Result<GrantPtr> AccessPolicy::authenticate_token(std::string_view token, uint64
   const auto digest = digest_token(token);
   PROOFLEDGER_RETURN_IF_ERROR(digest);
   const auto entry = entries_.find(digest->id);
+  if (entry == entries_.end() && revoked_ids_ && !std::ranges::binary_search(*revoked_ids_, digest->id)) {
+    return make_error("token_not_received", "this node has not received a token with id {}; it may be newly issued",
+                      format_hex(digest->id));
+  }
   if (entry == entries_.end() ||
       crypto_verify_32(entry->second.secret_hash.bytes.data(), digest->secret_hash.bytes.data()) != 0) {
     return make_error("unauthenticated", "the token is unknown to this producer, or was revoked");

@@ -25,7 +25,8 @@ class AccessPolicy {
   AccessPolicy() = default;
   AccessPolicy(const std::vector<TokenRecord>& records, bool allows_anonymous_clients);
 
-  /// Fails with "unauthenticated" unless `token` was issued, and is neither revoked nor expired.
+  /// Fails with "unauthenticated" unless `token` was issued, and is neither revoked nor expired. After
+  /// expect_later_tokens(), an id that is neither listed nor revoked fails with "token_not_received" instead.
   Result<GrantPtr> authenticate_token(std::string_view token, uint64_t wall_time_ms) const;
   /// Fails with "unauthenticated" unless the policy allows anonymous clients.
   Result<GrantPtr> authenticate_anonymous_client() const;
@@ -38,6 +39,8 @@ class AccessPolicy {
   /// Returns true if the registry has changed since this policy was read, and the new one could not be loaded.
   bool is_outdated() const { return is_outdated_; }
   void mark_outdated() { is_outdated_ = true; }
+  /// Declares that other nodes may have a later version, with more tokens. `revoked_ids` is ascending.
+  void expect_later_tokens(std::vector<TokenId> revoked_ids) { revoked_ids_ = std::move(revoked_ids); }
 
  private:
   struct Entry {
@@ -48,6 +51,7 @@ class AccessPolicy {
   std::map<TokenId, Entry> entries_;
   /// Ascending.
   std::vector<uint64_t> expiry_times_ms_;
+  std::optional<std::vector<TokenId>> revoked_ids_;
   uint64_t identity_ = 0;
   bool allows_anonymous_clients_ = false;
   bool is_outdated_ = false;

@@ -39,6 +39,7 @@ void RegistryExchange::on_connected(NodeId peer) {
 
 void RegistryExchange::on_disconnected(NodeId peer) {
   holders_.erase(peer);
+  followers_.erase(peer);
   node_.on_disconnected(peer);
 }
 
@@ -50,12 +51,17 @@ Status RegistryExchange::on_message(NodeId peer, Channel channel, ByteSpan messa
   const auto decoded = decode_registry_message(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
   if (const auto* signed_registry = std::get_if<SignedRegistry>(&*decoded)) {
-    watcher_->offer_registry(*signed_registry);
+    if (watcher_->offer_registry(*signed_registry)) {
+      // They answer with their own version, which fetches the registry.
+      for (const NodeId follower : followers_) send_message(follower, get_version());
+    }
     // A holder would answer a lower version with the same registry again.
     if (!is_holder) send_message(peer, get_version());
     return {};
   }
   const auto& version = std::get<RegistryVersion>(*decoded);
+  if (is_holder || can_read_all_(peer)) followers_.insert(peer);
+  if (is_holder && version.sequence > get_version().sequence) request_later_registry(peer);
   const TokenRegistry* registry = watcher_->find_sealed_registry();
   const bool has_later_registry = registry != nullptr && registry->seal->authority_key == version.authority_key &&
                                   registry->seal->sequence > version.sequence;

@@ -43,6 +43,8 @@ class RegistryExchange final : public TransportHandler {
   TransportHandler& node_;
   const std::function<bool(NodeId)> can_read_all_;
   std::set<NodeId> holders_;
+  /// The peers that have asked for a later registry, and are notified of one.
+  std::set<NodeId> followers_;
 };
 
 }  // namespace proofledger

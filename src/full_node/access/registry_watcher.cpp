@@ -42,15 +42,16 @@ const TokenRegistry* RegistryWatcher::find_sealed_registry() {
   return sealed_registry_ ? &*sealed_registry_ : nullptr;
 }
 
-void RegistryWatcher::offer_registry(const SignedRegistry& signed_registry) {
+bool RegistryWatcher::offer_registry(const SignedRegistry& signed_registry) {
   const TokenRegistry* current = find_sealed_registry();
-  if (current == nullptr || current->seal->signature == signed_registry.signature) return;
+  if (current == nullptr || current->seal->signature == signed_registry.signature) return false;
   auto registry = open_signed_registry(signed_registry, current->seal->authority_key);
-  if (!registry || !supersedes(registry->seal.value(), current->seal.value())) return;
+  if (!registry || !supersedes(registry->seal.value(), current->seal.value())) return false;
   replace_text_file(options_.stored_path, format_registry_document(*registry), Durability::synced);
   const bool is_file_invalid = policy_->is_outdated();
   use_registry(std::move(*registry));
   if (is_file_invalid) policy_->mark_outdated();
+  return true;
 }
 
 RegistryWatcher::FileVersion RegistryWatcher::read_file_version() const {
@@ -60,23 +61,23 @@ RegistryWatcher::FileVersion RegistryWatcher::read_file_version() const {
 }
 
 TokenRegistry RegistryWatcher::select_registry(TokenRegistry registry) const {
-  if (!registry.seal) return registry;
   // A damaged copy is replaced, and the other nodes send the latest version again.
   TokenRegistry stored = load_registry_document(options_.stored_path).value_or(TokenRegistry());
-  if (stored.seal && stored.seal->authority_key == registry.seal->authority_key &&
-      !supersedes(*registry.seal, *stored.seal)) {
-    if (registry.seal->sequence >= stored.seal->sequence && registry.seal->signature != stored.seal->signature) {
+  if (stored.seal && !(registry.seal && is_later_version(*registry.seal, *stored.seal))) {
+    if (!registry.seal || registry.seal->authority_key != stored.seal->authority_key ||
+        (registry.seal->sequence >= stored.seal->sequence && registry.seal->signature != stored.seal->signature)) {
       runtime_.logger.error("ignoring {}: it was not changed from the latest version, which is in {}",
                             options_.path.string(), options_.stored_path.string());
     }
     return stored;
   }
-  replace_text_file(options_.stored_path, format_registry_document(registry), Durability::synced);
+  if (registry.seal) replace_text_file(options_.stored_path, format_registry_document(registry), Durability::synced);
   return registry;
 }
 
 void RegistryWatcher::use_registry(TokenRegistry registry) {
   policy_ = AccessPolicy(registry.tokens, options_.allows_anonymous_clients);
+  if (registry.seal) policy_->expect_later_tokens(registry.seal->revoked_ids);
   runtime_.logger.info("loaded {} API tokens; anonymous clients are {}", registry.tokens.size(),
                        options_.allows_anonymous_clients ? "allowed on loopback" : "refused");
   sealed_registry_ = registry.seal ? std::optional(std::move(registry)) : std::nullopt;

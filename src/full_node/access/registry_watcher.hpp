@@ -27,15 +27,15 @@ class RegistryWatcher {
   const AccessPolicy& get_policy();
   /// Returns the registry in use if it has a seal, or else null.
   const TokenRegistry* find_sealed_registry();
-  /// Stores and uses the registry if it supersedes the sealed one in use.
-  void offer_registry(const SignedRegistry& signed_registry);
+  /// Stores and uses the registry if it supersedes the sealed one in use, and returns whether it does.
+  bool offer_registry(const SignedRegistry& signed_registry);
 
  private:
   /// The inode, the size and the change time. All zero for a missing file.
   using FileVersion = std::tuple<ino_t, off_t, time_t, long>;
 
   FileVersion read_file_version() const;
-  /// Returns the stored registry instead of `registry`, unless that supersedes it or has another authority.
+  /// Returns the stored registry instead of `registry`, unless that is a later version of it.
   TokenRegistry select_registry(TokenRegistry registry) const;
   void use_registry(TokenRegistry registry);
 

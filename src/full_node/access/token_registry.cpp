@@ -167,9 +167,12 @@ Result<TokenRegistry> open_signed_registry(const SignedRegistry& signed_registry
   return parse_registry_document(format_registry_document(*registry));
 }
 
+bool is_later_version(const RegistrySeal& next, const RegistrySeal& current) {
+  return next.sequence > current.sequence && std::ranges::includes(next.revoked_ids, current.revoked_ids);
+}
+
 bool supersedes(const RegistrySeal& next, const RegistrySeal& current) {
-  return next.authority_key == current.authority_key && next.sequence > current.sequence &&
-         std::ranges::includes(next.revoked_ids, current.revoked_ids);
+  return next.authority_key == current.authority_key && is_later_version(next, current);
 }
 
 }  // namespace proofledger

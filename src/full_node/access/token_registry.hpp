@@ -54,6 +54,8 @@ Status seal_registry(TokenRegistry& registry, const SigningKey& authority);
 SignedRegistry make_signed_registry(const TokenRegistry& registry);
 /// Parses nothing that `authority_key` has not signed.
 Result<TokenRegistry> open_signed_registry(const SignedRegistry& signed_registry, const PublicKey& authority_key);
+/// Returns true if `next` has a higher sequence and every revocation of `current`, whichever key has sealed it.
+bool is_later_version(const RegistrySeal& next, const RegistrySeal& current);
 /// Returns true if `next` has the authority of `current`, a higher sequence, and all of its revocations.
 bool supersedes(const RegistrySeal& next, const RegistrySeal& current);
 

@@ -88,7 +88,9 @@ std::optional<QueryError> RequestGate::check_query(NodeId client, const Query& q
   // It holds no payment data, and clients judge a producer's health by it.
   if (std::holds_alternative<StatusQuery>(query)) return {};
   const Result<GrantPtr>& identity = sessions_.get_identity(client).grant;
-  if (!identity) return QueryError{identity.error().code, identity.error().message};
+  if (!identity) {
+    return QueryError{identity.error().code, identity.error().message, identity.error().code == "token_not_received"};
+  }
   return check_query(**identity, query);
 }
 

@@ -7,6 +7,7 @@
 #include "deployment/token_publication.hpp"
 #include "files/directory_lock.hpp"
 #include "files/path_resolution.hpp"
+#include "governance/change_submission.hpp"
 
 namespace proofledger {
 namespace {
@@ -79,8 +80,17 @@ Result<CommandOutput> send_to_holders(const TokenOptions& options, const TokenRe
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   const auto client_options = load_client_options(options.connection);
   PROOFLEDGER_RETURN_IF_ERROR(client_options);
-  const auto report = publish_registry(**chain, client_options->producer_addresses, registry);
-  PROOFLEDGER_RETURN_IF_ERROR(report);
+  const auto client = Client::create(*chain, *client_options);
+  PROOFLEDGER_RETURN_IF_ERROR(client);
+  // A revocation must not depend on a ready holder or a valid token. The client follows hand-overs without either.
+  std::ignore = synchronize_epochs(**client, load_endpoint_options(options.connection));
+  std::shared_ptr<const ChainContext> latest_chain;
+  Result<PublicationReport> report;
+  do {
+    latest_chain = (*client)->get_epochs().get_chain();
+    report = publish_registry(*latest_chain, client_options->producer_addresses, registry);
+    PROOFLEDGER_RETURN_IF_ERROR(report);
+  } while ((*client)->get_epochs().get_chain()->membership.epoch > latest_chain->membership.epoch);
   if (!report->diverged_holders.empty()) {
     return make_error("registry_outdated",
                       "the registry was not changed from the latest version, so {} refused it. Replace it with "
