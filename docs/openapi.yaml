@@ -806,7 +806,8 @@ components:
       enum: [applied, insufficient_funds, unknown_recipient, currency_mismatch, not_registrar, unknown_currency,
              account_limit_reached, sender_frozen, recipient_frozen, unknown_account, wrong_cosigner_key, not_issuer,
              supply_limit_reached, not_compliance_authority, unchanged, aborted, cancelled, cosigner_id_used,
-             import_required, format_not_accepted]
+             import_required, format_not_accepted, reservation_limit_reached, unknown_reservation, not_resolver,
+             reservation_captured, reservation_voided, reservation_expired]
     Transaction:
       description: |
         docs/internals/ledger.md defines the signed bytes. Format 1 has `nonce`, and no `format`, `generation`, `payment` or
@@ -840,6 +841,54 @@ components:
         - {$ref: "#/components/schemas/ChangeRegistry"}
         - {$ref: "#/components/schemas/IdMaintenance"}
         - {$ref: "#/components/schemas/ImportIds"}
+        - {$ref: "#/components/schemas/Reserve"}
+        - {$ref: "#/components/schemas/CaptureReservation"}
+        - {$ref: "#/components/schemas/ReleaseReservation"}
+    Reserve:
+      description: Withholds `amount` for 1 ms to 366 days. It needs a `payment`, whose id names the reservation (docs/use/reservations.md).
+      type: object
+      required: [kind, recipient, resolver, amount, valid_for_ms, reference, currency]
+      additionalProperties: false
+      properties:
+        kind: {const: reserve}
+        recipient: {$ref: "#/components/schemas/Uint32"}
+        resolver: {$ref: "#/components/schemas/Uint32"}
+        amount: {$ref: "#/components/schemas/Uint64"}
+        valid_for_ms: {$ref: "#/components/schemas/Uint64"}
+        reference: {$ref: "#/components/schemas/Reference"}
+        currency: {$ref: "#/components/schemas/Currency"}
+    Reservation:
+      description: The fields of an applied reserve, with its payment id and its sender.
+      type: object
+      required: [id, payer, recipient, resolver, amount, reference, currency]
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/PaymentId"}
+        payer: {$ref: "#/components/schemas/Uint32"}
+        recipient: {$ref: "#/components/schemas/Uint32"}
+        resolver: {$ref: "#/components/schemas/Uint32"}
+        amount: {$ref: "#/components/schemas/Uint64"}
+        reference: {$ref: "#/components/schemas/Reference"}
+        currency: {$ref: "#/components/schemas/Currency"}
+    CaptureReservation:
+      description: Pays `amount` to the recipient, releases the remainder, and applies `legs` as an atomic transfer does. The sender must be the resolver.
+      type: object
+      required: [kind, reservation, amount, legs, cosignatures]
+      additionalProperties: false
+      properties:
+        kind: {const: capture_reservation}
+        reservation: {$ref: "#/components/schemas/Reservation"}
+        amount: {$ref: "#/components/schemas/Uint64"}
+        legs: {type: array, maxItems: 15, items: {$ref: "#/components/schemas/Leg"}}
+        cosignatures: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Cosignature"}}
+    ReleaseReservation:
+      description: The sender of a void must be the resolver. The leader sends each expiry, with the payer as its sender.
+      type: object
+      required: [kind, reservation]
+      additionalProperties: false
+      properties:
+        kind: {enum: [void_reservation, expire_reservation]}
+        reservation: {$ref: "#/components/schemas/Reservation"}
     IdMaintenance:
       description: Fails the transaction's attempt, cancels its id, or advances the sender's mode.
       type: object
@@ -1508,6 +1557,15 @@ components:
         entry_count:
           $ref: "#/components/schemas/Uint64"
           description: The entries of its statement from its first `enable_entry_count` on. Absent before that.
+        reservations:
+          description: Its open reservations; absent without any. The available balance is `balance` less `amount`.
+          type: object
+          required: [count, amount, root]
+          additionalProperties: false
+          properties:
+            count: {type: integer, minimum: 1, maximum: 65536}
+            amount: {$ref: "#/components/schemas/Uint64"}
+            root: {$ref: "#/components/schemas/Bytes32"}
     AccountSection:
       type: object
       required: [type, hash]

@@ -8,6 +8,7 @@ import { type AccountName, createArgumentError, parseAccountName } from "./forma
 import { readStatement, type StatementPage, type StatementRange } from "./history/statement.js";
 import { type StreamedOutcome, type StreamOptions, streamOutcomes } from "./history/stream.js";
 import type { NonceKey } from "./session/receipts.js";
+import { fetchReservation, type ReservationState } from "./session/reservations.js";
 import { confirmReceipt } from "./session/saved-receipt.js";
 import { type AccountState, Session, type TransactionStatus } from "./session/session.js";
 import { ProducerPool } from "./transport/producer-pool.js";
@@ -96,6 +97,13 @@ export class Client {
     );
     const [paymentStatuses, nonceStatuses] = [payments.values(), nonces.values()];
     return rows.map((row) => ("id" in row ? paymentStatuses : nonceStatuses).next().value as TransactionStatus);
+  }
+
+  /** Returns undefined if that key of `payer` has made no reservation that was final before the call. */
+  async getReservation(payer: AccountName, idempotencyKey: string): Promise<ReservationState | undefined> {
+    const accountId = parseAccountName(payer);
+    const id = derivePaymentId(this.chainId, accountId, idempotencyKey);
+    return fetchReservation(this.#session, this.#session.createScope(), { accountId, id });
   }
 
   /** Like `Verifier.verifyReceipt`, but throws `receipt_lost` if the running chain no longer has the receipt's block. */

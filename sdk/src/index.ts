@@ -6,6 +6,7 @@ export { derivePaymentId, type PaymentAttempt } from "./format/payment-id.js";
 export { formatPublicKey, parsePublicKey } from "./format/public-key.js";
 export type { Outcome, Receipt } from "./format/receipt.js";
 export { encodeReference, formatReference } from "./format/reference.js";
+export { findReservation, type Reservation } from "./format/reservation.js";
 export { type AccountName, formatAddress, formatAmount, parseAccountName, parseAmount } from "./format/text.js";
 export {
   getCosigningMessage,
@@ -16,6 +17,7 @@ export {
 export type { Completeness } from "./history/page-reader.js";
 export type { StatementPage, StatementRange } from "./history/statement.js";
 export type { StreamedOutcome, StreamOptions } from "./history/stream.js";
+export type { ReservationState } from "./session/reservations.js";
 export type { AccountState, TransactionStatus } from "./session/session.js";
 export { createSigner, readDevelopmentKey, readKeyFile, type Signer } from "./signer.js";
 export type { OutcomeEntry } from "./transport/responses.js";
@@ -34,4 +36,5 @@ export type {
   PaymentRequest,
   RotateKeyRequest,
 } from "./wallet/requests.js";
+export type { CaptureRequest, ReserveRequest, VoidRequest } from "./wallet/reservation-requests.js";
 export type { BatchRow, RefusedRow, UnresolvedRow, Wallet, WalletOptions } from "./wallet/wallet.js";

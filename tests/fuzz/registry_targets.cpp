@@ -48,6 +48,8 @@ std::vector<Transaction> make_format_2_transactions() {
     return PaymentAttempt{PaymentId{{stem}}, attempt};
   };
   const std::vector<Cosignature> cosignatures{{.account_id = 0, .payment = make_attempt(4)}};
+  const Reserve reserve{2, 0, 3, 60'000, {}, test_currency};
+  const auto make_terms = [&](uint8_t stem) { return make_reservation(1, make_attempt(stem).id, reserve); };
   const std::vector<std::tuple<AccountId, PaymentAttempt, Operation>> operations{
       {0, {enable_ids_id}, EnableIds()},
       {1, {begin_import_id}, BeginImport()},
@@ -56,7 +58,11 @@ std::vector<Transaction> make_format_2_transactions() {
       {1, make_attempt(2), AbortAttempt()},
       {1, make_attempt(2, 1), AtomicTransfer{{{1, 2, 3}}, {}, cosignatures}},
       {0, make_attempt(3), Issue{3, 7}},
-      {0, make_attempt(5), CancelId()}};
+      {0, make_attempt(5), CancelId()},
+      {1, make_attempt(6), reserve},
+      {1, make_attempt(7), reserve},
+      {0, make_attempt(8), CaptureReservation{make_terms(6), 2, {{0, 3, 1, test_currency}}}},
+      {0, make_attempt(9), VoidReservation{make_terms(7)}}};
   std::vector<Transaction> transactions;
   transactions.reserve(operations.size());
   for (const auto& [sender, payment, operation] : operations) {

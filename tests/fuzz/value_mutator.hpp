@@ -9,6 +9,7 @@
 
 #include "base/boxed.hpp"
 #include "base/codec.hpp"
+#include "ledger/reservation_set.hpp"
 #include "ledger/transaction_format.hpp"
 #include "runtime/runtime.hpp"
 
@@ -25,6 +26,14 @@ void visit_children(Value& value, const Visitor& visit) {
     std::string name = value.get_name();
     visit(name);
     value = ErrorCode::from_name(name);
+  } else if constexpr (std::is_same_v<Value, ReservationSet>) {
+    const std::tuple original(value.get_count(), value.get_amount(), value.get_root());
+    auto summary = original;
+    auto& [count, amount, root] = summary;
+    visit(count);
+    visit(amount);
+    visit(root);
+    if (summary != original) value = {std::clamp<uint32_t>(count, 1, open_reservation_count_max), amount, root};
   } else if constexpr (codec_detail::is_instance<Value, Boxed>) {
     auto copy = *value;
     visit(copy);

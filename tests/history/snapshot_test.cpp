@@ -59,8 +59,11 @@ TEST(SnapshotTest, LargestAccountIsWithinItsLimitAndReadsBack) {
   const NonceRange prefix{0, first_page_nonce - 2};
   ASSERT_TRUE(tree.can_insert_nonces(prefix));
   tree.insert_nonces(prefix);
-  const std::vector accounts{
+  std::vector accounts{
       Account{.salt = 1, .omitted_nonces = {all_nonces}, .nonce_tree = tree.encode_nodes({all_nonces})}};
+  for (; accounts[0].balance < open_reservation_count_max; ++accounts[0].balance) {
+    accounts[0].reservations.insert({{.recipient = static_cast<AccountId>(accounts[0].balance), .amount = 1}});
+  }
   EXPECT_LE(tree.get_leaf_count(), stored_leaf_count_max);
   EXPECT_LE(encode(accounts[0]).size(), account_size_max);
   EXPECT_GT(encode(accounts[0]).size(), account_size_max * 99 / 100);

@@ -78,7 +78,9 @@ TEST_F(MembershipChangeTest, ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVer
   const Transaction transaction = sign_delta(0, {.custody_policy = chain.membership.custody_policy});
   const AccountRecord sender{.key = transaction.public_key};
   const NonceTable nonce_table;
-  const StateReader state{[&](AccountId) { return &sender; }, nonce_table, ledger.executor->get_executed_registry()};
+  const ReservationTable reservations;
+  const StateReader state{[&](AccountId) { return &sender; }, nonce_table, ledger.executor->get_executed_registry(),
+                          reservations};
   TransitionContext context{.chain_id = chain.chain_id, .membership = &membership};
   EXPECT_EQ(evaluate_transaction(transaction, context, state), ExecutionResult(SkipReason::invalid_fields));
   context.rules_version = RulesVersion::version_1;

@@ -57,7 +57,7 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
   using enum Outcome;
   std::map<std::string_view, std::set<Outcome>> outcomes;
   std::set<SkipReason> skip_reasons;
-  for (uint32_t seed = 0; seed < 200; ++seed) {
+  for (uint32_t seed = 0; seed < 400; ++seed) {
     RandomLedger random(seed, 3 + seed % 8);
     for (int block_index = 0; block_index < 30; ++block_index) {
       const ExecutedBlockPtr executed = random.append_random_block();
@@ -69,7 +69,7 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
       }
     }
   }
-  // account_limit_reached needs 2^32 - 1 accounts.
+  // account_limit_reached needs 2^32 - 1 accounts, and reservation_limit_reached 65,536 reservations.
   const decltype(outcomes) expected_outcomes{
       {"transfer",
        {applied, insufficient_funds, unknown_recipient, currency_mismatch, sender_frozen, recipient_frozen}},
@@ -93,6 +93,16 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
       {"begin_import", {applied, unchanged}},
       {"import_ids", {applied}},
       {"enable_entry_count", {applied}},
+      {"reserve",
+       {applied, insufficient_funds, unknown_recipient, currency_mismatch, sender_frozen, recipient_frozen,
+        unknown_account}},
+      {"capture_reservation",
+       {applied, insufficient_funds, unknown_recipient, currency_mismatch, sender_frozen, recipient_frozen,
+        unknown_account, wrong_cosigner_key, cosigner_id_used, import_required, not_resolver, unknown_reservation,
+        reservation_captured, reservation_voided, reservation_expired}},
+      {"void_reservation",
+       {applied, not_resolver, unknown_reservation, reservation_captured, reservation_voided, reservation_expired}},
+      {"expire_reservation", {applied}},
       {"enable_ids", {applied, unchanged}}};
   EXPECT_EQ(outcomes, expected_outcomes);
   EXPECT_EQ(skip_reasons.size(), static_cast<size_t>(get_last_enumerator(SkipReason{})) + 1);

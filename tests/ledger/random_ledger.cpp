@@ -45,7 +45,7 @@ std::vector<Account> RandomLedger::draw_accounts(uint32_t account_count) {
     accounts.back().mode = AccountMode::placeholder;
     accounts.back().entry_count = 0;
   }
-  if (account_count > 1 && draw_chance(20)) {
+  if (account_count > 1 && draw_chance(25)) {
     accounts[1].used_nonces.clear();
     for (Nonce index = 1; index <= nonce_range_count_max; ++index)
       accounts[1].used_nonces.push_back({4 * index, 4 * index});
@@ -138,7 +138,7 @@ PaymentId RandomLedger::draw_id() {
   PaymentId id;
   id.bytes[3] = static_cast<uint8_t>(draw_integer(0, 2));
   id.bytes[4] = static_cast<uint8_t>(draw_integer(1, 4));
-  return replace_payment_number(id, draw_integer<uint32_t>(60, 67));
+  return replace_payment_number(id, draw_integer<uint32_t>(60, 67) + (draw_chance(2) ? 1U << draw_integer(28, 30) : 0));
 }
 
 PaymentAttempt RandomLedger::draw_payment(const ReferenceModel& model, AccountId account_id) {
@@ -158,6 +158,50 @@ ImportIds RandomLedger::draw_import() {
     if (draw_chance(70)) imported.original = OriginalTransaction{0, random_()};
   }
   return import;
+}
+
+void RandomLedger::draw_reservation_kind(const ReferenceModel& model, Transaction& transaction) {
+  const auto draw_party = [&] { return draw_account_id(model.get_account_count()); };
+  const auto get_currency = [&](AccountId account_id) {
+    return account_id < model.get_account_count() ? model.get_account(account_id).currency : test_currency;
+  };
+  const AccountId payer = transaction.sender;
+  const bool has_open = payer < model.get_account_count() && !model.get_reservations(payer).empty();
+  if (draw_chance(has_open ? 40 : 80)) {
+    transaction.operation =
+        Reserve{.recipient = draw_party(),
+                .resolver = draw_chance(50) ? payer : draw_party(),
+                .amount = draw_amount(),
+                .valid_for_ms = draw_integer<uint64_t>(0, 4) + (draw_chance(5) ? reservation_duration_ms_max - 2 : 0),
+                .currency = draw_chance(5) ? draw_currency() : get_currency(payer)};
+    return;
+  }
+  if (has_open && draw_chance(85)) {
+    const std::vector<OpenReservation>& entries = model.get_reservations(payer);
+    last_terms_ = entries[draw_integer<size_t>(0, entries.size() - 1)].reservation;
+  }
+  Reservation terms = last_terms_;
+  if (draw_chance(5)) ++terms.amount;
+  if (draw_chance(5)) (draw_chance(50) ? terms.payer : terms.resolver) = draw_party();
+  if (draw_chance(35)) {
+    const Transaction expiry = make_expiry_transaction(terms);
+    transaction.operation = expiry.operation;
+    if (draw_chance(95)) transaction.sender = expiry.sender;
+    if (draw_chance(95)) transaction.payment = expiry.payment;
+    return;
+  }
+  if (draw_chance(90)) transaction.sender = terms.resolver;
+  if (draw_chance(70)) transaction.payment.reset();
+  if (transaction.sender < model.get_account_count())
+    transaction.nonce = model.get_account(transaction.sender).next_nonce;
+  CaptureReservation capture{terms, draw_chance(50) ? terms.amount : draw_integer<Amount>(0, terms.amount + 1)};
+  if (draw_chance(50)) capture.legs = draw_legs(model);
+  capture.legs.resize(std::min(capture.legs.size(), capture_leg_count_max));
+  for (Leg& leg : capture.legs) {
+    if (draw_chance(40)) leg.sender = terms.payer;
+    leg.currency = get_currency(leg.sender);
+  }
+  transaction.operation = draw_chance(75) ? Operation(capture) : VoidReservation{terms};
 }
 
 void RandomLedger::draw_format_2_fields(const ReferenceModel& model, AccountMode mode, Transaction& transaction) {
@@ -180,6 +224,8 @@ void RandomLedger::draw_format_2_fields(const ReferenceModel& model, AccountMode
     const bool is_beginning = draw_chance(60);
     transaction.operation = is_beginning ? Operation(BeginImport()) : EnableIds();
     if (draw_chance(90)) transaction.payment = {is_beginning != draw_chance(5) ? begin_import_id : enable_ids_id};
+  } else if (mode == AccountMode::ids && draw_chance(35)) {
+    draw_reservation_kind(model, transaction);
   }
   if (transaction.payment) transaction.nonce = no_nonce;
 }
@@ -226,7 +272,7 @@ Operation RandomLedger::draw_operation(const ReferenceModel& model, Nonce nonce)
   if (draw_chance(has_roles ? 8 : 20)) return draw_registry_change(model);
   if (draw_chance(has_roles ? 35 : 5)) {
     const AccountId account_id = draw_account_id(model.get_account_count());
-    if (draw_chance(35)) return SetFrozen{account_id, draw_chance(50)};
+    if (draw_chance(35)) return SetFrozen{draw_chance(30) ? last_terms_.recipient : account_id, draw_chance(50)};
     return draw_chance(50) ? Operation(Issue{account_id, draw_amount()}) : Redeem{account_id, draw_amount()};
   }
   if (draw_chance(20)) return AtomicTransfer{draw_legs(model)};
@@ -258,8 +304,9 @@ ExecutedBlockPtr RandomLedger::append_random_block() {
   ReferenceModel model = models_.back();
   std::vector<Transaction> transactions(draw_chance(15) ? 0 : draw_integer<size_t>(1, 24));
   std::vector<ExecutionResult> expected_results;
-  const RulesVersion rules_version =
-      draw_chance(20) ? static_cast<RulesVersion>(draw_integer(0, 1)) : current_rules_version;
+  const RulesVersion rules_version = draw_chance(get_executed_height() == 0 ? 70 : 20)
+                                         ? static_cast<RulesVersion>(draw_integer(0, 1))
+                                         : current_rules_version;
   const BlockDescriptor descriptor = make_test_block(ledger_.block_keys.back(), {}, 0, rules_version)->descriptor;
   for (Transaction& transaction : transactions) {
     transaction = draw_transaction(model);

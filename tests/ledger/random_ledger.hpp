@@ -49,6 +49,8 @@ class RandomLedger {
   PaymentAttempt draw_payment(const ReferenceModel& model, AccountId account_id);
   ImportIds draw_import();
   void draw_format_2_fields(const ReferenceModel& model, AccountMode mode, Transaction& transaction);
+  /// Replaces the operation, and for an expiry the sender and the id too.
+  void draw_reservation_kind(const ReferenceModel& model, Transaction& transaction);
   void add_signatures(const ReferenceModel& model, Transaction& transaction);
   Operation draw_operation(const ReferenceModel& model, Nonce nonce);
   Transaction draw_transaction(const ReferenceModel& model);
@@ -62,6 +64,8 @@ class RandomLedger {
   /// By height. The genesis has no block.
   std::vector<ReferenceModel> models_;
   std::vector<BlockPtr> blocks_{nullptr};
+  /// The terms of the last resolution that was drawn.
+  Reservation last_terms_;
 };
 
 }  // namespace proofledger

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "support/reference_id_trie.hpp"
+#include "support/reference_reservations.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -84,6 +85,7 @@ struct ModelPosting {
   std::optional<AccountId> credited_id;
   Amount amount = 0;
   CurrencyCode currency{};
+  bool needs_signature = true;
 };
 
 struct ModelPayment {
@@ -104,16 +106,24 @@ std::optional<ModelPayment> find_payment(const Transaction& transaction) {
     return ModelPayment{{{redemption->account_id, std::nullopt, redemption->amount, redemption->currency}},
                         redemption->cosignatures};
   }
+  const auto add_legs = [](const auto& kind, std::vector<ModelPosting> postings) {
+    for (const Leg& leg : kind.legs) postings.push_back({leg.sender, leg.recipient, leg.amount, leg.currency});
+    return ModelPayment{postings, kind.cosignatures};
+  };
+  if (const auto* capture = find_kind<CaptureReservation>(operation)) {
+    const Reservation& terms = capture->reservation;
+    return add_legs(*capture, {{terms.payer, terms.recipient, capture->amount, terms.currency, false}});
+  }
   const auto* transfer = find_kind<AtomicTransfer>(operation);
-  if (transfer == nullptr) return std::nullopt;
-  ModelPayment payment{.cosignatures = transfer->cosignatures};
-  for (const Leg& leg : transfer->legs)
-    payment.postings.push_back({leg.sender, leg.recipient, leg.amount, leg.currency});
-  return payment;
+  return transfer != nullptr ? std::optional(add_legs(*transfer, {})) : std::nullopt;
 }
 
 bool is_reserved(const PaymentId& id) {
   return std::count(id.bytes.begin(), id.bytes.begin() + 16, 0) == 16;
+}
+
+bool marks_resolution(const PaymentId& id) {
+  return (id.bytes.back() & 0xC0) == 0x40;
 }
 
 bool is_uppercase(const CurrencyCode& code) {
@@ -124,12 +134,16 @@ bool is_well_formed(const ModelPayment& payment, AccountId sender, bool is_forma
   std::set<AccountId> cosigner_ids;
   for (const ModelPosting& posting : payment.postings) {
     if (static_cast<int64_t>(posting.amount) <= 0) return false;
-    if (posting.debited_id && posting.debited_id != sender) cosigner_ids.insert(*posting.debited_id);
+    if (posting.needs_signature && posting.debited_id && posting.debited_id != sender) {
+      cosigner_ids.insert(*posting.debited_id);
+    }
     if (is_format_2 && !is_uppercase(posting.currency)) return false;
   }
   for (const Cosignature& cosignature : payment.cosignatures) {
     if (is_format_2 && cosignature.account_id != sender) cosigner_ids.insert(cosignature.account_id);
-    if (cosignature.payment && is_reserved(cosignature.payment->id)) return false;
+    if (cosignature.payment && (is_reserved(cosignature.payment->id) || marks_resolution(cosignature.payment->id))) {
+      return false;
+    }
   }
   return !payment.postings.empty() &&
          std::ranges::equal(payment.cosignatures, cosigner_ids, {}, &Cosignature::account_id);
@@ -159,7 +173,11 @@ Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) co
   if (account_count == 1) {
     Bytes sections;
     for (const AccountSection& section : compute_sections(first_id)) append_values(sections, section);
-    if (const Wallet& wallet = wallets_.at(first_id); wallet.entry_count != 0) {
+    const Wallet& wallet = wallets_.at(first_id);
+    if (!wallet.reservations.empty()) {
+      append_values(sections, uint8_t{1}, hash_reference_reservations(wallet.reservations, wallet.salt));
+    }
+    if (wallet.entry_count != 0) {
       append_values(sections, uint8_t{4},
                     hash_values(HashDomain("proofledger entry count"), wallet.salt, wallet.entry_count));
     }
@@ -228,8 +246,9 @@ bool ReferenceModel::is_open(AccountId account_id, const PaymentAttempt& payment
 bool ReferenceModel::has_valid_ids(const Transaction& transaction) const {
   const std::string_view kind = operation_kind_names.at(transaction.operation.index());
   if (kind == "start_generation") return false;
-  if (!transaction.payment) return transaction.operation.index() <= 10 || kind == "enable_entry_count";
+  if (!transaction.payment) return transaction.operation.index() <= 10 || transaction.operation.index() >= 17;
   const PaymentId& id = transaction.payment->id;
+  if (marks_resolution(id)) return kind == "expire_reservation";
   if (!is_reserved(id))
     return kind != "cancel_nonces" && kind != "begin_import" && kind != "import_ids" && kind != "enable_ids";
   if (id == PaymentId()) return kind == "begin_import";
@@ -237,7 +256,8 @@ bool ReferenceModel::has_valid_ids(const Transaction& transaction) const {
   if (kind != "import_ids" || wallets_.at(transaction.sender).mode != AccountMode::importing) return false;
   std::set<PaymentId> imported_ids;
   for (const ImportedId& imported : find_kind<ImportIds>(transaction.operation)->ids) {
-    if (is_reserved(imported.id) || !is_open(transaction.sender, {imported.id})) return false;
+    if (is_reserved(imported.id) || marks_resolution(imported.id)) return false;
+    if (!is_open(transaction.sender, {imported.id})) return false;
     if (!imported_ids.insert(imported.id).second) return false;
   }
   return !imported_ids.empty();
@@ -255,10 +275,15 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
   if (descriptor.height > transaction.expiry_height) return SkipReason::expired;
   if (transaction.expiry_time_ms > 0 && descriptor.timestamp_ms > transaction.expiry_time_ms)
     return SkipReason::expired;
-  if (sender.key != transaction.public_key) return SkipReason::wrong_key;
+  const auto* expiry = find_kind<ExpireReservation>(transaction.operation);
+  if (sender.key != transaction.public_key && expiry == nullptr) return SkipReason::wrong_key;
   if (!is_format_2 && sender.mode != AccountMode::legacy) return SkipReason::format_not_accepted;
   if (payment && !is_reserved(payment->id) && sender.mode != AccountMode::ids) return SkipReason::import_required;
   if (!has_valid_fields(transaction, descriptor.rules_version)) return SkipReason::invalid_fields;
+  if (expiry != nullptr) {
+    const OpenReservation* entry = find_open_reservation(expiry->reservation);
+    if (entry == nullptr || descriptor.timestamp_ms <= entry->expiry_time_ms) return SkipReason::not_authorized;
+  }
   return std::nullopt;
 }
 
@@ -296,6 +321,7 @@ bool ReferenceModel::has_valid_fields(const Transaction& transaction, RulesVersi
   if (is_format_2 && (rules_version == RulesVersion::version_1 || rules_version == RulesVersion::version_2))
     return false;
   if ((transaction.nonce == UINT64_MAX && !transaction.payment) || !has_valid_ids(transaction)) return false;
+  if (!has_valid_terms(transaction)) return false;
   const Operation& operation = transaction.operation;
   if (const auto payment = find_payment(transaction)) return is_well_formed(*payment, transaction.sender, is_format_2);
   if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
@@ -381,7 +407,7 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
   // The new value of each balance and supply. They are written only after the last posting.
   std::map<Amount*, Amount> new_values;
   const auto get_new_value = [&](Amount& value) -> Amount& { return new_values.emplace(&value, value).first->second; };
-  for (const auto& [debited_id, credited_id, amount, signed_code] : postings) {
+  for (const auto& [debited_id, credited_id, amount, signed_code, needs_signature] : postings) {
     if (credited_id && (!has_account(*credited_id) || registry_.is_retired(*credited_id)))
       return Outcome::unknown_recipient;
     const CurrencyCode code = wallets_.at(debited_id ? *debited_id : credited_id.value()).currency;
@@ -396,7 +422,7 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
     Amount& supply = get_new_value(std::ranges::find(registry_.currencies, code, &Currency::code)->supply);
     if (debited_id) {
       Amount& balance = get_new_value(wallets_.at(*debited_id).balance);
-      if (amount > balance) return Outcome::insufficient_funds;
+      if (amount > balance - sum_reference_amounts(get_reservations(*debited_id))) return Outcome::insufficient_funds;
       balance -= amount;
       supply -= amount;
     }
@@ -432,6 +458,11 @@ void ReferenceModel::count_entries(const Transaction& transaction, Outcome outco
   if (outcome == Outcome::applied) {
     for (const ModelPosting& posting : payment.postings)
       account_ids.insert(posting.credited_id.value_or(transaction.sender));
+    if (const auto* reserve = find_kind<Reserve>(operation))
+      account_ids.insert({reserve->recipient, reserve->resolver});
+    if (const Reservation* terms = find_reference_terms(operation)) {
+      account_ids.insert({terms->payer, terms->recipient, terms->resolver});
+    }
     if (const auto* freezing = find_kind<SetFrozen>(operation)) account_ids.insert(freezing->account_id);
     if (const auto* change = find_kind<ChangeRegistry>(operation)) {
       for (const auto& assignments : {change->delta.grants, change->delta.revocations}) {
@@ -449,8 +480,10 @@ void ReferenceModel::count_entries(const Transaction& transaction, Outcome outco
 }
 
 Outcome ReferenceModel::apply_operation(const Transaction& transaction, const BlockDescriptor& descriptor) {
-  if (find_payment(transaction)) return apply_postings(transaction);
   const Operation& operation = transaction.operation;
+  if (find_kind<Reserve>(operation) != nullptr) return apply_reserve(transaction, descriptor);
+  if (find_reference_terms(operation) != nullptr) return apply_resolution(transaction, descriptor);
+  if (find_payment(transaction)) return apply_postings(transaction);
   if (const auto* change = find_kind<ChangeRegistry>(operation)) return apply_delta(change->delta);
   Wallet& sender = wallets_.at(transaction.sender);
   if (std::holds_alternative<AbortAttempt>(operation)) return Outcome::aborted;
@@ -495,6 +528,7 @@ Account ReferenceModel::get_account(AccountId account_id) const {
   account.is_frozen = wallet.is_frozen;
   account.mode = wallet.mode;
   account.entry_count = wallet.entry_count;
+  for (const OpenReservation& entry : wallet.reservations) account.reservations.insert(entry);
   set_account_nonces(account, wallet.used_nonces);
   return account;
 }
@@ -511,6 +545,7 @@ bool ReferenceModel::is_consistent_with(AccountId account_id, Account account) c
   }
   account.nonce_tree.clear();
   account.sections.clear();
+  expected.reservations = expected.reservations.extract_paths({});
   return account == expected;
 }
 

@@ -33,7 +33,10 @@ class ReferenceModel {
   uint32_t get_account_count() const { return static_cast<uint32_t>(wallets_.size()); }
   AttemptState get_attempt_state(AccountId account_id, const PaymentAttempt& payment) const;
   IdStatus get_id_status(AccountId account_id, const PaymentId& id) const;
-  /// Without that of the entry count.
+  const std::vector<OpenReservation>& get_reservations(AccountId account_id) const {
+    return wallets_.at(account_id).reservations;
+  }
+  /// Without those of the entry count and the reservations.
   AccountSections compute_sections(AccountId account_id) const;
   /// Lists all used nonces, and no section.
   Account get_account(AccountId account_id) const;
@@ -57,6 +60,7 @@ class ReferenceModel {
     AccountMode mode = AccountMode::legacy;
     std::map<PaymentAttempt, AttemptState> attempts;
     uint64_t entry_count = 0;
+    std::vector<OpenReservation> reservations;
   };
 
   bool has_account(AccountId account_id) const {
@@ -70,6 +74,11 @@ class ReferenceModel {
   bool is_valid_delta(const RegistryDelta& delta) const;
   Outcome apply_delta(const RegistryDelta& delta);
   Outcome apply_postings(const Transaction& transaction);
+  // The next four are in reference_reservations.cpp.
+  static bool has_valid_terms(const Transaction& transaction);
+  const OpenReservation* find_open_reservation(const Reservation& reservation) const;
+  Outcome apply_reserve(const Transaction& transaction, const BlockDescriptor& descriptor);
+  Outcome apply_resolution(const Transaction& transaction, const BlockDescriptor& descriptor);
   void count_entries(const Transaction& transaction, Outcome outcome);
   Hash hash_base(AccountId account_id) const;
   Hash hash_subtree(AccountId first_id, uint32_t account_count) const;

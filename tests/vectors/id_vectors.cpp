@@ -8,7 +8,7 @@
 namespace proofledger {
 namespace {
 
-/// It has a trie with branches.
+/// It has a trie with branches, and two open reservations.
 constexpr AccountId payer = 1;
 constexpr AccountId cosigner = 2;
 /// It is importing, and has a trie of one leaf.
@@ -42,6 +42,19 @@ class IdVectorSource {
                                {make_test_payment(chain_id_, importer, "customer-2").id}}},
                     PaymentAttempt{replace_payment_number({}, 2)});
     add_transaction(cosigner, EnableEntryCount(), std::nullopt);
+    const Reserve reserve{cosigner, cosigner, 300, 60'000, {{'R'}}, test_currency};
+    std::vector<Reservation> reservations;
+    for (const char* key : {"payout-1", "payout-2", "payout-3", "payout-4"}) {
+      add_transaction(payer, reserve, make_payment(key));
+      reservations.push_back(make_reservation(payer, make_payment(key).id, reserve));
+    }
+    const auto add_resolution = [&](const Operation& operation) {
+      add_transaction(cosigner, operation,
+                      make_test_payment(chain_id_, cosigner, std::to_string(transactions_.size())));
+    };
+    add_resolution(CaptureReservation{reservations[0], 200, {{payer, cosigner, 3, test_currency}}});
+    add_resolution(VoidReservation{reservations[0]});
+    add_resolution(VoidReservation{reservations[1]});
     receipt_count_ = static_cast<uint32_t>(transactions_.size());
     for (int index = 0; index < 40; ++index) {
       add_transaction(payer, Transfer{2, 1}, make_payment(fmt::format("order/{}/fee", index)));
@@ -91,6 +104,13 @@ class IdVectorSource {
     add_vector("entry count as a section", false, cosigner, [](Account& account) {
       account.sections = account.list_all_sections();
       account.entry_count = 0;
+    });
+    add_vector("other reserved amount", false, payer, [](Account& account) {
+      account.reservations = {account.reservations.get_count(), 1, account.reservations.get_root()};
+    });
+    add_vector("reservations as a section", false, payer, [](Account& account) {
+      account.sections = account.list_all_sections();
+      account.reservations = {};
     });
     add_vector("ids without a section", true, opened_account);
     add_vector("legacy beside accounts with sections", true, yen_account);

@@ -6,9 +6,12 @@ import { IdTrie } from "../format/id-trie.js";
 import type { NonceInterval } from "../format/nonce-tree.js";
 import { listUsedAttempts } from "../format/payment-id.js";
 import { compareAssignments, includesAssignment, isRetired } from "../format/registry.js";
+import { deriveResolutionId, findReservation, hashReservation, type OpenReservation } from "../format/reservation.js";
+import { RESOLUTION_KINDS, sumReservedAmounts } from "../format/reservation.js";
 import { listStatementAccounts } from "../format/statement.js";
 import { AMOUNT_MAX, listCosignatures, listNonces, listPostings, type Posting } from "../format/transaction.js";
 import { sumBalanceChanges } from "../format/transaction.js";
+import { requireValue } from "../support/collections.js";
 
 export interface ModelWallet {
   key: Hex;
@@ -22,7 +25,11 @@ export interface ModelWallet {
   attempts: IdTrie;
   /** Undefined until the first `enable_entry_count`. */
   entryCount?: number;
+  /** By `hashReservation`. */
+  reservations: Map<Hex, OpenReservation>;
 }
+
+const RESOLVED_OUTCOMES = ["reservation_captured", "reservation_voided", "reservation_expired"] as const;
 
 function addNonce(ranges: NonceInterval[], nonce: bigint): NonceInterval[] {
   const first = ranges.find((range) => range[1] + 1n === nonce)?.[0] ?? nonce;
@@ -47,11 +54,11 @@ export class LedgerModel {
   }
 
   /** Returns the expected outcome. The genesis' registrar is not modeled, so its failures are trusted. */
-  applyTransaction(transaction: Transaction, record: OutcomeRecord): Outcome {
+  applyTransaction(transaction: Transaction, record: OutcomeRecord, timestampMs: number): Outcome {
     const sender = this.wallets.get(transaction.sender);
     if (sender) sender.usedRanges = listNonces(transaction).reduce(addNonce, sender.usedRanges);
     else if (record.outcome !== "applied") return record.outcome;
-    const outcome = this.applyOperation(transaction, record);
+    const outcome = this.applyOperation(transaction, record, timestampMs);
     for (const used of listUsedAttempts(transaction, outcome))
       this.wallets.get(used.accountId)?.attempts.setState(used, used.state);
     for (const id of listStatementAccounts({ ...transaction, ...record, outcome })) {
@@ -61,7 +68,7 @@ export class LedgerModel {
     return outcome;
   }
 
-  private applyOperation(transaction: Transaction, record: OutcomeRecord): Outcome {
+  private applyOperation(transaction: Transaction, record: OutcomeRecord, timestampMs: number): Outcome {
     const { operation, format } = transaction;
     const sender = this.wallets.get(transaction.sender);
     switch (operation.kind) {
@@ -70,6 +77,12 @@ export class LedgerModel {
       case "issue":
       case "redeem":
         return this.applyPostings(transaction);
+      case "reserve":
+        return this.reserve(transaction, timestampMs + Number(operation.valid_for_ms));
+      case "capture_reservation":
+      case "void_reservation":
+      case "expire_reservation":
+        return this.resolveReservation(transaction, timestampMs);
       case "open_account":
         return this.hasRequiredRole(transaction)
           ? this.openWallet(record.opened_account, operation, format === 2 ? "ids" : "legacy")
@@ -145,6 +158,7 @@ export class LedgerModel {
       usedRanges: [],
       mode,
       attempts: new IdTrie(),
+      reservations: new Map(),
     });
     return "applied";
   }
@@ -174,6 +188,38 @@ export class LedgerModel {
     return "applied";
   }
 
+  private reserve(transaction: Transaction, expiryTimeMs: number): Outcome {
+    const terms = requireValue(findReservation(transaction), "the payment of a reserve");
+    const amount = BigInt(terms.amount);
+    const posting = { debitedId: terms.payer, creditedId: terms.recipient, amount, currency: terms.currency };
+    const failure = this.findPostingFailure(transaction, posting, []);
+    if (failure) return failure;
+    if (!this.wallets.has(terms.resolver) || isRetired(this.generations, terms.resolver)) return "unknown_account";
+    this.wallets.get(terms.payer)?.reservations.set(hashReservation(terms), { amount, expiryTimeMs });
+    return "applied";
+  }
+
+  /** An expiry that the ledger must skip gets a failure, which differs from any receipt of it. */
+  private resolveReservation(transaction: Transaction, timestampMs: number): Outcome {
+    const { kind } = transaction.operation;
+    const terms = requireValue(findReservation(transaction), "the terms of a resolution");
+    if (kind !== "expire_reservation" && transaction.sender !== terms.resolver) return "not_resolver";
+    const payer = this.wallets.get(terms.payer);
+    const usedIndex = RESOLUTION_KINDS.findIndex(
+      (each) => payer?.attempts.getState({ id: deriveResolutionId(terms, each), attempt: 0 }) === "applied",
+    );
+    const key = hashReservation(terms);
+    const entry = payer?.reservations.get(key);
+    if (!payer || !entry) return RESOLVED_OUTCOMES[usedIndex] ?? "unknown_reservation";
+    const isExpired = timestampMs > entry.expiryTimeMs;
+    if (kind === "expire_reservation" && !isExpired) return "not_resolver";
+    if (kind === "capture_reservation" && isExpired) return "reservation_expired";
+    payer.reservations.delete(key);
+    const outcome = this.applyPostings(transaction);
+    if (outcome !== "applied") payer.reservations.set(key, entry);
+    return outcome;
+  }
+
   private findPostingFailure(transaction: Transaction, posting: Posting, earlier: Posting[]): Outcome | undefined {
     const { debitedId, creditedId, amount } = posting;
     const [debited, credited] = [this.wallets.get(debitedId), this.wallets.get(creditedId)];
@@ -187,7 +233,9 @@ export class LedgerModel {
       const supply = BigInt(this.findCurrency(credited?.currency)?.supply ?? 0);
       return supply + amount > AMOUNT_MAX ? "supply_limit_reached" : undefined;
     }
-    const isOverdraft = debited && amount > debited.balance + sumBalanceChanges(earlier, debitedId);
+    const isOverdraft =
+      debited &&
+      amount + sumReservedAmounts(debited.reservations) > debited.balance + sumBalanceChanges(earlier, debitedId);
     return isOverdraft ? "insufficient_funds" : undefined;
   }
 

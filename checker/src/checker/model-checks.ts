@@ -1,7 +1,8 @@
 // Compares receipts and proofs with the model of the recorders' wallets.
-import type { Account, Hex, Outcome } from "../format/api.js";
+import type { Account, Hex, Outcome, ReservationSummary } from "../format/api.js";
 import { findIdRoot, listOmittedNonces, listUsedNonces } from "../format/chain.js";
 import { subtractIntervals } from "../format/nonce-tree.js";
+import { summarizeReservations } from "../format/reservation.js";
 import { listPostings, sumBalanceChanges } from "../format/transaction.js";
 import { groupBy } from "../support/collections.js";
 import { mayBeLost } from "./branches.js";
@@ -11,21 +12,38 @@ import { findWalletOpenings, listUnresolvedTransactions } from "./outcome-checks
 import { HeightTimeline } from "./timeline.js";
 import { describeExchange, formatCounts, type Verdict } from "./verdict.js";
 
-type WalletState = Omit<ModelWallet, "attempts"> & { idRoot: Hex | undefined };
+type WalletState = Omit<ModelWallet, "attempts" | "reservations"> & {
+  idRoot: Hex | undefined;
+  reservations: ReservationSummary | undefined;
+};
 
 function describeWallet(wallet: WalletState): string {
-  const { key, balance, currency, isRegistrar, isFrozen, usedRanges, mode, idRoot, entryCount } = wallet;
+  const { key, balance, currency, isRegistrar, isFrozen, usedRanges, mode, idRoot, entryCount, reservations } = wallet;
   const nonces = usedRanges.map((range) => range.join("-")).join(" ");
   const flags = `${isRegistrar ? ", registrar" : ""}${isFrozen ? ", frozen" : ""}`;
   const sections = `id root ${idRoot ?? "none"}${entryCount === undefined ? "" : `, ${entryCount} entries`}`;
-  return `balance ${balance} ${currency}${flags}, used nonces [${nonces}], key ${key}, mode ${mode}, ${sections}`;
+  const reserved = reservations
+    ? `, ${reservations.amount} in ${reservations.count} reservations ${reservations.root}`
+    : "";
+  return `balance ${balance} ${currency}${reserved}${flags}, used nonces [${nonces}], key ${key}, mode ${mode}, ${sections}`;
 }
 
 function convertAccount(account: Account): WalletState {
   const { key, balance, currency, is_registrar: isRegistrar, is_frozen: isFrozen = false, mode = "legacy" } = account;
   const [usedRanges, idRoot] = [listUsedNonces(account), findIdRoot(account.sections)];
   const entryCount = account.entry_count === undefined ? undefined : Number(account.entry_count);
-  return { key, balance: BigInt(balance), currency, isRegistrar, isFrozen, usedRanges, mode, idRoot, entryCount };
+  return {
+    key,
+    balance: BigInt(balance),
+    currency,
+    isRegistrar,
+    isFrozen,
+    usedRanges,
+    mode,
+    idRoot,
+    entryCount,
+    reservations: account.reservations,
+  };
 }
 
 /** Returns the highest height up to which the history has every receipt. */
@@ -63,7 +81,8 @@ export function* replayLedger(
     }
     yield { step, model };
     if (!("record" in step)) continue;
-    const expected = model.applyTransaction(step.transaction, step.record);
+    const timestampMs = Number(observations.headersByHeight.get(step.height)?.timestamp_ms);
+    const expected = model.applyTransaction(step.transaction, step.record, timestampMs);
     compareOutcome?.(step, expected);
   }
 }
@@ -81,7 +100,12 @@ export function checkReplay(observations: Observations, verdict: Verdict): void 
     const usedRanges = subtractIntervals(wallet.usedRanges, listOmittedNonces(step.account));
     const [actual, expected] = [
       describeWallet(convertAccount(step.account)),
-      describeWallet({ ...wallet, usedRanges, idRoot: wallet.attempts.computeRoot() }),
+      describeWallet({
+        ...wallet,
+        usedRanges,
+        idRoot: wallet.attempts.computeRoot(),
+        reservations: summarizeReservations(wallet.reservations),
+      }),
     ];
     verdict.expect(
       actual === expected,
@@ -90,7 +114,16 @@ export function checkReplay(observations: Observations, verdict: Verdict): void 
   }
   const completeHeight = findCompleteHeight(observations);
   const outcomeCounts = formatCounts(observations.listDistinctOutcomes().map(({ record }) => record.outcome));
-  const counts = [outcomeCounts, `${nonceTreeCount} nonce trees`];
+  const resolutionKinds = observations
+    .listDistinctOutcomes()
+    .flatMap(({ transaction: { operation }, record }) =>
+      "reservation" in operation && record.outcome === "applied" ? [operation.kind] : [],
+    );
+  const counts = [
+    outcomeCounts,
+    ...(resolutionKinds.length > 0 ? [formatCounts(resolutionKinds)] : []),
+    `${nonceTreeCount} nonce trees`,
+  ];
   verdict.note = counts.join(", ") + (completeHeight < Infinity ? `; replayed only to height ${completeHeight}` : "");
 }
 

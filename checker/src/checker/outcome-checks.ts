@@ -2,6 +2,7 @@
 import type { Hex, Transaction, TransactionResponse } from "../format/api.js";
 import { isNonceUnused } from "../format/chain.js";
 import { findUsedAttempt } from "../format/payment-id.js";
+import { deriveResolutionId, findReservation, hashReservation, RESOLUTION_KINDS } from "../format/reservation.js";
 import { AMOUNT_MAX, listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
 import { listSenderUseKeys, listUseKeys } from "../format/transaction.js";
 import type { Exchange } from "../history.js";
@@ -70,6 +71,7 @@ function hasValidPostings(transaction: Transaction): boolean {
   return (
     listPostings(transaction).every(({ amount }) => amount > 0n && amount <= AMOUNT_MAX) &&
     (operation.kind !== "atomic_transfer" || operation.legs.length > 0) &&
+    (operation.kind !== "capture_reservation" || BigInt(operation.amount) <= BigInt(operation.reservation.amount)) &&
     cosignerIds.join() === expectedIds.join()
   );
 }
@@ -88,7 +90,8 @@ function createValidator(
     const coversTransaction = ({ key, firstHeight, lastHeight }: KeyPeriod) =>
       key === public_key && (height === undefined || (firstHeight <= height && height <= lastHeight));
     if (!signed.isSignatureValid) return "signature_invalid";
-    if (keyPeriods.get(sender)?.some(coversTransaction) === false) return "wrong_key";
+    if (operation.kind !== "expire_reservation" && keyPeriods.get(sender)?.some(coversTransaction) === false)
+      return "wrong_key";
     if (operation.kind === "change_membership") {
       const defect = findChangeDefect(observations, operation.change);
       return defect ?? (isSuperseded(observations, signed, operation.change) ? "not_authorized" : undefined);
@@ -190,6 +193,7 @@ export function checkRefusalReasons(observations: Observations, verdict: Verdict
         operation.kind === "change_membership" &&
         isSuperseded(observations, signed, operation.change)) ||
       (response.code === "not_authorized" && registryChanges.get(signed.hash)?.isStale === true) ||
+      (response.code === "not_authorized" && isExpiryOfResolved(observations, signed)) ||
       (response.code === "expired" && Number(expiry_height) <= finalHeight) ||
       (response.code === "invalid_fields" && operation.kind === "cancel_nonces");
     verdict.expect(isJustified, () => `${describeExchange(exchange)} was refused with ${response.code ?? "no code"}`);
@@ -205,8 +209,9 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
     const defect = signed ? (findDefect(signed, height) ?? (isExpired ? "expired" : undefined)) : "no client signed it";
     verdict.expect(!defect, () => `${describeExchange(exchange)}: ${hash} executed at ${height}, but: ${defect ?? ""}`);
   };
-  for (const { exchange, record, height } of observations.outcomes)
-    expectValid(exchange, record.transaction_hash, height);
+  // A leader signs expiries too. `replay` checks them.
+  for (const { exchange, record, height, transaction } of observations.outcomes)
+    if (transaction.operation.kind !== "expire_reservation") expectValid(exchange, record.transaction_hash, height);
   const rules = new SkipRules(observations);
   for (const outcome of observations.listDistinctOutcomes()) {
     const skips = rules.listSkips(outcome.transaction, outcome);
@@ -274,9 +279,40 @@ function selectUnresolvedTransactions(observations: Observations): SignedTransac
       proofsByAccount
         .get(sender)
         ?.some(({ height, account }) => height >= Number(expiry_height) && isNonceUnused(account, BigInt(nonce)));
-    const isVoid = voidTransactions.has(signed) || followsEndedAttempt(observations, signed);
+    const isVoid =
+      voidTransactions.has(signed) ||
+      followsEndedAttempt(observations, signed) ||
+      isExpiryOfResolved(observations, signed) ||
+      isExpiryOfUnreserved(observations, signed);
     return !findDefect(signed) && !hasReceipt && !isVoid && !isProvenExpired();
   });
+}
+
+/** Returns whether the transaction is an expiry, and a receipt shows a resolution of its reservation. */
+function isExpiryOfResolved(
+  observations: Observations,
+  { transaction: { sender, operation } }: SignedTransaction,
+): boolean {
+  return (
+    operation.kind === "expire_reservation" &&
+    RESOLUTION_KINDS.some((kind) =>
+      observations.findOutcome({
+        sender,
+        payment: { id: deriveResolutionId(operation.reservation, kind), attempt: 0 },
+      }),
+    )
+  );
+}
+
+/** The recorder reserves only with attempt 0. Without its receipt, the reserve itself is unresolved or void. */
+function isExpiryOfUnreserved(
+  observations: Observations,
+  { transaction: { sender, operation } }: SignedTransaction,
+): boolean {
+  if (operation.kind !== "expire_reservation") return false;
+  const outcome = observations.findOutcome({ sender, payment: { id: operation.reservation.id, attempt: 0 } });
+  const terms = outcome?.record.outcome === "applied" ? findReservation(outcome.transaction) : undefined;
+  return !terms || hashReservation(terms) !== hashReservation(operation.reservation);
 }
 
 /** Returns whether a receipt shows an earlier attempt of the transaction's id as applied or cancelled. */

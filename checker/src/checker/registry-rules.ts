@@ -58,7 +58,7 @@ export function assessRegistryChanges(observations: Observations): Map<string, R
     const { transaction, record, height } = step;
     const { kind } = transaction.operation;
     if (kind === "change_registry") assessCurrentSequence(height, record.transaction_hash);
-    if (kind === "change_registry" || kind === "open_account") model.applyTransaction(transaction, record);
+    if (kind === "change_registry" || kind === "open_account") model.applyTransaction(transaction, record, 0);
   }
   assessCurrentSequence(Infinity);
   return new Map(changes.map((change) => [change.hash, change]));

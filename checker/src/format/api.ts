@@ -32,7 +32,26 @@ export type Operation =
   | { kind: "set_frozen"; account_id: number; is_frozen: boolean; reference: Hex }
   | ({ kind: "change_registry" } & RegistryChange)
   | { kind: "abort_attempt" | "cancel_id" | "begin_import" | "enable_ids" | "enable_entry_count" }
-  | { kind: "import_ids"; ids: ImportedId[] };
+  | { kind: "import_ids"; ids: ImportedId[] }
+  | ({ kind: "reserve"; valid_for_ms: Uint64 } & Omit<Reservation, "id" | "payer">)
+  | { kind: "capture_reservation"; reservation: Reservation; amount: Uint64; legs: Leg[]; cosignatures: Cosignature[] }
+  | { kind: "void_reservation" | "expire_reservation"; reservation: Reservation };
+
+export interface Reservation {
+  id: Hex;
+  payer: number;
+  recipient: number;
+  resolver: number;
+  amount: Uint64;
+  reference: Hex;
+  currency: string;
+}
+
+export interface ReservationSummary {
+  count: number;
+  amount: Uint64;
+  root: Hex;
+}
 
 export interface ImportedId {
   id: Hex;
@@ -153,6 +172,12 @@ export const OUTCOMES = [
   "cosigner_id_used",
   "import_required",
   "format_not_accepted",
+  "reservation_limit_reached",
+  "unknown_reservation",
+  "not_resolver",
+  "reservation_captured",
+  "reservation_voided",
+  "reservation_expired",
 ] as const;
 export type Outcome = (typeof OUTCOMES)[number];
 
@@ -240,6 +265,7 @@ export interface Account {
   mode?: AccountMode;
   sections?: AccountSection[];
   entry_count?: string;
+  reservations?: ReservationSummary;
 }
 
 export interface AccountSection {

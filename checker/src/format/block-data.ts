@@ -23,7 +23,7 @@ const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
 const LANE_POSITION_SIZE = 52;
 /** By kind: the size of the fields before the first list. */
-const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 102, 0];
+const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 102, 0, 43, 75, 67, 67];
 const LEG_SIZE = 16;
 const REFERENCE_SIZE = 16;
 const ORIGINAL_SIZE = 12;
@@ -97,7 +97,9 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     const isKind = (...kinds: typeof OPERATION_KINDS) => kinds.some((kind) => kind === OPERATION_KINDS[kindIndex]);
     const currencySize = isFormat2 ? CURRENCY_CODE_SIZE : 0;
     if (isKind("atomic_transfer")) readBytes(readCount() * (LEG_SIZE + currencySize) + REFERENCE_SIZE);
-    if (isKind("atomic_transfer", "redeem") || (isFormat2 && isKind("issue"))) skipCosignatures(isFormat2);
+    if (isKind("capture_reservation")) readBytes(readCount() * (LEG_SIZE + currencySize));
+    if (isKind("atomic_transfer", "redeem", "capture_reservation") || (isFormat2 && isKind("issue")))
+      skipCosignatures(isFormat2);
     if (isKind("transfer", "issue", "redeem")) readBytes(currencySize);
     if (isKind("change_membership")) skipMembershipDelta();
     if (isKind("change_registry")) skipRegistryDelta();

@@ -17,6 +17,7 @@ import { encodeMembership, hashMembership } from "./membership.js";
 import { decodeNonceTree, joinIntervals, type NonceInterval } from "./nonce-tree.js";
 import { encodeCurrency } from "./registry.js";
 
+const RESERVATION_SECTION = 1;
 const ENTRY_COUNT_SECTION = 4;
 
 export interface Chain {
@@ -145,15 +146,20 @@ export function hashAccountLeaf(baseHash: Hex, sections: AccountSection[]): Hex 
 
 export function hashAccount(account: Account): Hex {
   const sections = [...(account.sections ?? [])];
-  if (sections.some(({ type }) => type === ENTRY_COUNT_SECTION))
-    throw new Error("an account lists the section of its entry count");
-  if (account.entry_count !== undefined) {
-    const hash = hashParts("entry count", [encodeUint64(account.salt ?? "0"), encodeUint64(account.entry_count)]);
-    sections.splice(sections.filter(({ type }) => type < ENTRY_COUNT_SECTION).length, 0, {
-      type: ENTRY_COUNT_SECTION,
-      hash,
-    });
-  }
+  const addSection = (type: number, domain: string, parts: Buffer[] | undefined) => {
+    if (sections.some((section) => section.type === type))
+      throw new Error(`an account lists the section of its ${domain}`);
+    if (!parts) return;
+    const hash = hashParts(domain, [encodeUint64(account.salt ?? "0"), ...parts]);
+    sections.splice(sections.filter((section) => section.type < type).length, 0, { type, hash });
+  };
+  const { entry_count: entryCount, reservations: summary } = account;
+  addSection(
+    RESERVATION_SECTION,
+    "reservations",
+    summary && [encodeUint32(summary.count), encodeUint64(summary.amount), parseHex(summary.root)],
+  );
+  addSection(ENTRY_COUNT_SECTION, "entry count", entryCount === undefined ? undefined : [encodeUint64(entryCount)]);
   return hashAccountLeaf(hashAccountBase(account), sections);
 }
 

@@ -1,6 +1,7 @@
 // The payment ids and attempts of docs/reference/formats.md and docs/internals/ledger.md.
 import type { AttemptState, Hex, Outcome, PaymentAttempt, Transaction } from "./api.js";
 import { encodeUint16, encodeUint32, encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";
+import { deriveResolutionId } from "./reservation.js";
 
 export const ID_SIZE = 28;
 export const ATTEMPT_MAX = 65_535;
@@ -61,7 +62,7 @@ function getSenderState(outcome: Outcome, attempt: number): UsedAttempt["state"]
   return outcome === "cancelled" || attempt === ATTEMPT_MAX ? "cancelled" : "failed";
 }
 
-/** Returns every attempt whose state `outcome` sets: the sender's, and if it is applied, cosigned and imported ones. */
+/** Returns every attempt whose state `outcome` sets: the sender's, and if it is applied, cosigned, imported and resolving ones. */
 export function listUsedAttempts({ sender, payment, operation }: Transaction, outcome: Outcome): UsedAttempt[] {
   const attempts: UsedAttempt[] = [];
   if (payment) attempts.push({ accountId: sender, ...payment, state: getSenderState(outcome, payment.attempt) });
@@ -72,6 +73,15 @@ export function listUsedAttempts({ sender, payment, operation }: Transaction, ou
   }
   for (const { id, original } of operation.kind === "import_ids" ? operation.ids : [])
     attempts.push({ accountId: sender, id, attempt: 0, state: original ? "applied" : "cancelled" });
+  if (operation.kind === "capture_reservation" || operation.kind === "void_reservation") {
+    const { reservation, kind } = operation;
+    attempts.push({
+      accountId: reservation.payer,
+      id: deriveResolutionId(reservation, kind),
+      attempt: 0,
+      state: "applied",
+    });
+  }
   return attempts;
 }
 

@@ -8,7 +8,15 @@ function listAffectedAccounts(entry: Entry): (number | undefined)[] {
   const { operation } = entry;
   if (operation.kind === "open_account") return [entry.opened_account];
   if (operation.kind === "set_frozen") return [operation.account_id];
-  if (operation.kind !== "change_registry") return listPostings(entry).map(({ creditedId }) => creditedId);
+  if (operation.kind === "reserve") return [operation.recipient, operation.resolver];
+  const terms = "reservation" in operation ? operation.reservation : undefined;
+  if (operation.kind !== "change_registry")
+    return [
+      terms?.payer,
+      terms?.recipient,
+      terms?.resolver,
+      ...listPostings(entry).map(({ creditedId }) => creditedId),
+    ];
   const assignments = [...operation.delta.grants, ...operation.delta.revocations];
   return assignments.filter(({ role }) => role === "registrar").map(({ account_id }) => account_id);
 }

@@ -1,13 +1,14 @@
 // The transactions of docs/internals/ledger.md.
 import { ed25519 } from "@noble/curves/ed25519";
 import { createPublicKey, verify } from "node:crypto";
-import type { Cosignature, Hex, Operation, Outcome, PaymentAttempt, Transaction } from "./api.js";
+import type { Cosignature, Hex, Leg, Operation, Outcome, PaymentAttempt, Transaction } from "./api.js";
 import type { Chain } from "./chain.js";
 import { encodeList, encodeUint32, encodeUint64, encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";
 import { encodeOptional, encodeUint16 } from "./encoding.js";
 import { encodeChange, encodeGovernanceSignatures } from "./membership.js";
 import { formatAttemptKey, ID_SIZE, listUsedAttempts } from "./payment-id.js";
 import { encodeRegistryDelta } from "./registry.js";
+import { encodeReservation, RESOLUTION_KINDS } from "./reservation.js";
 
 export type UnsignedTransaction = Omit<Transaction, "public_key" | "signature">;
 
@@ -34,6 +35,8 @@ export const OPERATION_KINDS: (Operation["kind"] | "start_generation")[] = [
   "enable_ids",
   "start_generation",
   "enable_entry_count",
+  "reserve",
+  ...RESOLUTION_KINDS,
 ];
 /** What the outcome record of a transaction with a payment id has as its nonces. */
 const NO_NONCE = String(2n ** 64n - 1n);
@@ -71,6 +74,12 @@ function encodeOperationFields({ format, operation }: Pick<Transaction, "format"
       ...selectFormat2Parts(...encodePayment(payment)),
       ...encodeAuthorization(format, public_key, signature),
     ]);
+  const encodeLegs = (legs: Leg[]) =>
+    encodeList(legs, (leg) => [
+      ...[leg.sender, leg.recipient].map(encodeUint32),
+      encodeUint64(leg.amount),
+      ...encodeCurrency(leg),
+    ]);
   switch (operation.kind) {
     case "transfer":
     case "issue":
@@ -92,15 +101,24 @@ function encodeOperationFields({ format, operation }: Pick<Transaction, "format"
     case "salt_accounts":
       return [encodeUint32(operation.first_account), encodeUint32(operation.last_account)];
     case "atomic_transfer":
+      return [encodeLegs(operation.legs), parseHex(operation.reference, 16), encodeCosignatures()];
+    case "reserve":
       return [
-        encodeList(operation.legs, (leg) => [
-          ...[leg.sender, leg.recipient].map(encodeUint32),
-          encodeUint64(leg.amount),
-          ...encodeCurrency(leg),
-        ]),
+        ...[operation.recipient, operation.resolver].map(encodeUint32),
+        ...[operation.amount, operation.valid_for_ms].map(encodeUint64),
         parseHex(operation.reference, 16),
+        ...encodeCurrency(operation),
+      ];
+    case "capture_reservation":
+      return [
+        ...encodeReservation(operation.reservation),
+        encodeUint64(operation.amount),
+        encodeLegs(operation.legs),
         encodeCosignatures(),
       ];
+    case "void_reservation":
+    case "expire_reservation":
+      return encodeReservation(operation.reservation);
     case "redeem": {
       const { account_id: id, amount, reference } = operation;
       return [
@@ -151,8 +169,10 @@ export function listPostings({ sender, operation }: Pick<Transaction, "sender" |
   });
   if (operation.kind === "issue") return [{ creditedId: operation.recipient, ...parseAmount(operation) }];
   if (operation.kind === "redeem") return [{ debitedId: operation.account_id, ...parseAmount(operation) }];
-  if (operation.kind !== "transfer" && operation.kind !== "atomic_transfer") return [];
-  const legs = operation.kind === "transfer" ? [{ sender, ...operation }] : operation.legs;
+  if (operation.kind !== "transfer" && !("legs" in operation)) return [];
+  const legs: Leg[] = operation.kind === "transfer" ? [{ sender, ...operation }] : [...operation.legs];
+  if (operation.kind === "capture_reservation")
+    legs.unshift({ ...operation.reservation, sender: operation.reservation.payer, amount: operation.amount });
   return legs.map((leg) => ({ debitedId: leg.sender, creditedId: leg.recipient, ...parseAmount(leg) }));
 }
 
@@ -166,7 +186,9 @@ export function sumBalanceChanges(postings: Posting[], accountId: number): bigin
 
 /** Returns the accounts that must cosign, in ascending order. */
 export function listCosignerIds(transaction: Pick<Transaction, "sender" | "operation">): number[] {
-  const debitedIds = new Set(listPostings(transaction).flatMap(({ debitedId }) => debitedId ?? []));
+  // A reservation authorizes the first posting of its capture.
+  const postings = listPostings(transaction).slice(Number(transaction.operation.kind === "capture_reservation"));
+  const debitedIds = new Set(postings.flatMap(({ debitedId }) => debitedId ?? []));
   return [...debitedIds].filter((id) => id !== transaction.sender).sort((a, b) => a - b);
 }
 
@@ -183,7 +205,9 @@ export function replaceCosignatures(operation: Operation, cosignatures: Cosignat
 export function removeCurrencies(operation: Operation): Operation {
   if (operation.kind === "atomic_transfer")
     return { ...operation, legs: operation.legs.map((leg) => ({ ...leg, currency: undefined })) };
-  return "amount" in operation ? { ...operation, currency: undefined } : operation;
+  return operation.kind === "transfer" || operation.kind === "issue" || operation.kind === "redeem"
+    ? { ...operation, currency: undefined }
+    : operation;
 }
 
 function encodeUnsignedFields(unsigned: UnsignedTransaction): Buffer[] {
@@ -318,7 +342,10 @@ export function hashTransaction(transaction: Transaction): Hex {
 export function hasSameOperation(first: Transaction, second: Transaction): boolean {
   const format = first.format === second.format ? first.format : undefined;
   const listParts = ({ operation }: Transaction) =>
-    (operation.kind === "atomic_transfer" ? operation.legs.map((leg) => ({ ...operation, legs: [leg] })) : [operation])
+    ("legs" in operation && operation.legs.length > 0
+      ? operation.legs.map((leg) => ({ ...operation, legs: [leg] }))
+      : [operation]
+    )
       .map((part) => formatHex(Buffer.concat(encodeOperation({ format, operation: replaceCosignatures(part, []) }))))
       .sort();
   return listParts(first).join() === listParts(second).join();

@@ -10,6 +10,7 @@ import { importWallet } from "./import-scenario.js";
 import { type KeyedPayment, KeyPayer } from "./key-payer.js";
 import { readStatement } from "./readers.js";
 import type { RecordingClient } from "./recording-client.js";
+import { reserveAndResolve } from "./reservation-scenario.js";
 import type { WeightedScenario } from "./scenarios.js";
 import { retryFailures } from "./sweep.js";
 import { createTransfer, DISTANT_EXPIRY_HEIGHT, drawReference, type Registrar, type Wallet } from "./wallets.js";
@@ -43,6 +44,7 @@ export class KeyWorkload {
       [5, () => this.retryAfterFailure(signal)],
       [3, () => this.payWithCommonCosigner(signal)],
       [2, () => this.cosignForCurrencyWallet(signal)],
+      [6, () => reserveAndResolve(payer, this.wallets, random, signal)],
       [2, () => this.payInBatch()],
       [3, () => this.payAfterSkippedTransaction(signal)],
       [1, () => payer.pay(this.drawFailingPayment(), signal)],

@@ -12,6 +12,7 @@ import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
 import { BlockClient } from "./block-client.js";
 import type { GenerationReader } from "./generation-reader.js";
 import type { Endpoint, RecordingClient, StreamRequest } from "./recording-client.js";
+import { isObsoleteExpiry } from "./reservation-scenario.js";
 
 export interface SweepSettings {
   /** For each step of the sweep, failed requests are retried for this long. */
@@ -95,9 +96,11 @@ export class Sweep {
   private async resubmitUnresolved(): Promise<void> {
     const { client } = this;
     const tryResolve = async (transaction: Transaction) => {
-      if (client.findReceipt(transaction)) return true;
+      if (client.findReceipt(transaction) || isObsoleteExpiry(client, transaction)) return true;
       const { status, body } = await client.submit(this.random.drawElement(client.holders), transaction, "final");
-      return (body as TransactionResponse).receipt !== undefined || status === 422;
+      // After the refusal of an old generation, the leader still expires the reservation.
+      const isRefused = status === 422 && transaction.operation.kind !== "expire_reservation";
+      return (body as TransactionResponse).receipt !== undefined || isRefused;
     };
     for (let receiptCount = -1; receiptCount < client.receipts.size;) {
       receiptCount = client.receipts.size;

@@ -31,6 +31,8 @@ export type AccountMode = (typeof accountModes)[number];
 const sectionsCodec = defineList(defineStructure({ type: uint8, hash: bytes32 }));
 export type AccountSection = ValueOf<typeof sectionsCodec>[number];
 
+const reservationsCodec = defineStructure({ count: uint32, amount: uint64, root: bytes32 });
+
 const accountCodec = defineStructure({
   key: bytes32,
   balance: uint64,
@@ -45,6 +47,7 @@ const accountCodec = defineStructure({
   mode: defineOptional(defineEnumeration(accountModes)),
   sections: defineOptional(sectionsCodec),
   entry_count: defineOptional(uint64),
+  reservations: defineOptional(reservationsCodec),
 });
 export type Account = ValueOf<typeof accountCodec>;
 
@@ -102,21 +105,24 @@ export function hashAccountBase(account: Account, nonceTreeRoot: string | undefi
   return hashBytes("account", Buffer.concat([encodeValue(accountLeafCodec, fields), ...ranges]));
 }
 
+const reservationSectionType = 1;
 const entryCountSectionType = 4;
 
-/** Returns `sections` with that of `entry_count`. A hash in its place would hide the count. */
-export function listAllSections({ sections = [], salt = "0", entry_count: count = "0" }: Account): AccountSection[] {
-  if (sections.some(({ type }) => type === entryCountSectionType)) {
-    throw new VerificationError(
-      "proof_invalid",
-      `sections has type ${entryCountSectionType}, which only entry_count gives`,
-    );
-  }
-  if (count === "0") return sections;
-  const hash = hashBytes("entry count", Buffer.concat([encodeValue(uint64, salt), encodeValue(uint64, count)]));
-  const laterIndex = sections.findIndex(({ type }) => type > entryCountSectionType);
-  const index = laterIndex < 0 ? sections.length : laterIndex;
-  return [...sections.slice(0, index), { type: entryCountSectionType, hash }, ...sections.slice(index)];
+/** Returns `sections` with those of `reservations` and `entry_count`. A hash in their place would hide them. */
+export function listAllSections(account: Account): AccountSection[] {
+  const { salt = "0", entry_count: count = "0", reservations } = account;
+  const sections = [...(account.sections ?? [])];
+  const addSection = (type: number, domain: string, bytes: Buffer | undefined) => {
+    if (sections.some((section) => section.type === type)) {
+      throw new VerificationError("proof_invalid", `sections has type ${type}, which only the account's fields give`);
+    }
+    if (bytes === undefined) return;
+    const hash = hashBytes(domain, Buffer.concat([encodeValue(uint64, salt), bytes]));
+    sections.splice(sections.filter((section) => section.type < type).length, 0, { type, hash });
+  };
+  addSection(reservationSectionType, "reservations", reservations && encodeValue(reservationsCodec, reservations));
+  addSection(entryCountSectionType, "entry count", count === "0" ? undefined : encodeValue(uint64, count));
+  return sections;
 }
 
 export function hashAccountLeaf(baseHash: string, sections: AccountSection[] = []): string {

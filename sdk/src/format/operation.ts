@@ -21,6 +21,7 @@ import {
 import { membershipChangeCodec } from "./membership.js";
 import { paymentAttemptCodec, paymentIdCodec } from "./payment-id.js";
 import { registryChangeCodec } from "./registry.js";
+import { reservationCodec } from "./reservation.js";
 
 export const signatureCodec = defineFixedBytes(64);
 /** The count of keys in an authorization of format 2. */
@@ -39,8 +40,7 @@ const requestedCurrency: Codec<string> = {
   },
 };
 
-/** Defines the kinds that both formats have, in the order of their tags. */
-function defineCommonKinds(format: 1 | 2) {
+function defineCommonFields(format: 1 | 2) {
   const defineFormat2Field = <Value>(codec: Codec<Value>): Codec<Value | undefined> => (format === 2 ? codec : absent);
   const currency = defineFormat2Field(currencyCode);
   const cosignatures = defineList(
@@ -51,6 +51,13 @@ function defineCommonKinds(format: 1 | 2) {
       signature: signatureCodec,
     }),
   );
+  const legs = defineList(defineStructure({ sender: uint32, recipient: uint32, amount: uint64, currency }));
+  return { currency, cosignatures, legs, optionalCosignatures: defineFormat2Field(defineDefaulted(cosignatures, [])) };
+}
+
+/** Defines the kinds that both formats have, in the order of their tags. */
+function defineCommonKinds(format: 1 | 2) {
+  const { currency, cosignatures, legs, optionalCosignatures } = defineCommonFields(format);
   return {
     transfer: defineStructure({ recipient: uint32, amount: uint64, reference, currency }),
     open_account: defineStructure({ owner_key: bytes32, currency: requestedCurrency }),
@@ -58,16 +65,12 @@ function defineCommonKinds(format: 1 | 2) {
     cancel_nonces: defineStructure({ last_nonce: uint64 }),
     change_membership: defineStructure({ change: membershipChangeCodec }),
     salt_accounts: defineStructure({ first_account: uint32, last_account: uint32 }),
-    atomic_transfer: defineStructure({
-      legs: defineList(defineStructure({ sender: uint32, recipient: uint32, amount: uint64, currency })),
-      reference,
-      cosignatures,
-    }),
+    atomic_transfer: defineStructure({ legs, reference, cosignatures }),
     issue: defineStructure({
       recipient: uint32,
       amount: uint64,
       reference,
-      cosignatures: defineFormat2Field(defineDefaulted(cosignatures, [])),
+      cosignatures: optionalCosignatures,
       currency,
     }),
     redeem: defineStructure({ account_id: uint32, amount: uint64, reference, cosignatures, currency }),
@@ -81,6 +84,8 @@ const importedIdCodec = defineStructure({
   original: defineOptional(defineStructure({ sender: uint32, nonce: uint64 })),
 });
 
+const format2Fields = defineCommonFields(2);
+
 /** Kind 16, `start_generation`, has no outcome, so no client reads it. It only keeps its number here. */
 export const format2OperationCodec = defineVariant({
   ...defineCommonKinds(2),
@@ -91,6 +96,22 @@ export const format2OperationCodec = defineVariant({
   enable_ids: noFields,
   start_generation: noFields,
   enable_entry_count: noFields,
+  reserve: defineStructure({
+    recipient: uint32,
+    resolver: uint32,
+    amount: uint64,
+    valid_for_ms: uint64,
+    reference,
+    currency: currencyCode,
+  }),
+  capture_reservation: defineStructure({
+    reservation: reservationCodec,
+    amount: uint64,
+    legs: format2Fields.legs,
+    cosignatures: format2Fields.cosignatures,
+  }),
+  void_reservation: defineStructure({ reservation: reservationCodec }),
+  expire_reservation: defineStructure({ reservation: reservationCodec }),
 });
 /** Only format 2 has the `currency` of an amount, and the `payment` of a cosignature. */
 export type Operation = ValueOf<typeof format2OperationCodec>;
@@ -119,6 +140,11 @@ export function listPostings(sender: number, operation: Operation): Posting[] {
       return [createPosting(sender, operation.recipient, operation)];
     case "atomic_transfer":
       return operation.legs.map((leg) => createPosting(leg.sender, leg.recipient, leg));
+    case "capture_reservation": {
+      const { payer, recipient, currency } = operation.reservation;
+      const legs = [{ sender: payer, recipient, amount: operation.amount, currency }, ...operation.legs];
+      return legs.map((leg) => createPosting(leg.sender, leg.recipient, leg));
+    }
     case "issue":
       return [createPosting(undefined, operation.recipient, operation)];
     case "redeem":

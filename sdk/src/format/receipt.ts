@@ -36,6 +36,12 @@ export const outcomeCodec = defineEnumeration([
   "cosigner_id_used",
   "import_required",
   "format_not_accepted",
+  "reservation_limit_reached",
+  "unknown_reservation",
+  "not_resolver",
+  "reservation_captured",
+  "reservation_voided",
+  "reservation_expired",
 ]);
 export type Outcome = ValueOf<typeof outcomeCodec>;
 

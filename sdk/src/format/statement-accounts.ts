@@ -29,8 +29,11 @@ function listModifiedAccounts(sender: number, operation: Operation): number[] {
       .filter(({ role }) => role === "registrar")
       .map(({ account_id }) => account_id);
   }
+  if (operation.kind === "reserve") return [operation.recipient, operation.resolver];
+  const terms = "reservation" in operation ? operation.reservation : undefined;
   return listPostings(sender, operation)
     .flatMap(({ debitedAccount, creditedAccount }) => [debitedAccount, creditedAccount])
+    .concat([terms?.payer, terms?.recipient, terms?.resolver])
     .filter((accountId) => accountId !== undefined);
 }
 

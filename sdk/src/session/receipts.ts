@@ -5,6 +5,7 @@ import type { IdStatus } from "../format/account.js";
 import { listCosignatures } from "../format/operation.js";
 import { attemptMax, type AttemptState } from "../format/payment-id.js";
 import type { Outcome } from "../format/receipt.js";
+import { deriveResolutionId } from "../format/reservation.js";
 import { getRecordedNonces, type Transaction } from "../format/transaction.js";
 import type { Producer } from "../transport/producer.js";
 import type { BatchResponse, BatchRow, ReceiptReference } from "../transport/responses.js";
@@ -88,7 +89,7 @@ export class VerifiedResponse {
     throw this.#createError(`no receipt for nonce ${nonce} of account ${sender}`);
   }
 
-  /** Finds the id among those of the sender, of the cosigners and of an import. */
+  /** Finds the id among those of the sender, of the cosigners, of a resolution and of an import. */
   extractUsedAttempt(row: BatchRow, { accountId, id }: PaymentKey, submitted?: Transaction): UsedAttempt {
     const usage = this.extractOutcome(row, submitted);
     const { sender, payment, operation } = usage.transaction;
@@ -100,6 +101,13 @@ export class VerifiedResponse {
         (entry) => entry.account_id === accountId && entry.payment?.id === id,
       )?.payment?.attempt;
       if (attempt !== undefined) return { state: "applied", attempt, usage, result: { ...usage, attempt } };
+      if (
+        "reservation" in operation &&
+        operation.reservation.payer === accountId &&
+        deriveResolutionId(operation.reservation, operation.kind) === id
+      ) {
+        return { state: "applied", attempt: 0, usage, result: usage };
+      }
       const imported =
         sender === accountId && operation.kind === "import_ids"
           ? operation.ids.find((entry) => entry.id === id)

@@ -41,6 +41,10 @@ export interface FinalAccount {
   /** In the currency's decimal form, such as "12.50". */
   balance: string;
   balanceMinorUnits: bigint;
+  /** The balance without the amounts of the account's open reservations. */
+  availableBalance: string;
+  availableMinorUnits: bigint;
+  reservationCount: number;
   publicKey: string;
   isRegistrar: boolean;
   isFrozen: boolean;
@@ -128,12 +132,17 @@ export async function verifyAccountProof(
   const header = await chain.verifyFinality(accountProof.finality, source);
   const leaf = hashAccountLeaf(hashAccountBase(account, verifyNonceTree(account)), listAllSections(account));
   verifyAccountLeaf(accountProof.proof, leaf, header);
+  const decimalCount = getDecimalCount(chain, account.currency);
+  const availableMinorUnits = BigInt(account.balance) - BigInt(account.reservations?.amount ?? 0);
   return {
     accountId,
     height: Number(header.height),
     currency: account.currency,
-    balance: formatAmount(BigInt(account.balance), getDecimalCount(chain, account.currency)),
+    balance: formatAmount(BigInt(account.balance), decimalCount),
     balanceMinorUnits: BigInt(account.balance),
+    availableBalance: formatAmount(availableMinorUnits, decimalCount),
+    availableMinorUnits,
+    reservationCount: account.reservations?.count ?? 0,
     publicKey: account.key,
     isRegistrar: account.is_registrar,
     isFrozen: account.is_frozen ?? false,

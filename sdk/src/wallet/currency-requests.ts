@@ -56,7 +56,7 @@ export interface RequestContext {
   findCurrency(request: KeyRequest, accountIds: number[], code?: string): Promise<WalletCurrency | undefined>;
 }
 
-const legCountMax = 16;
+export const legCountMax = 16;
 const cosignerCountMax = 16;
 const legFields: FieldTypes<Leg> = { ...amountFields, sender: parsedSeparately, recipient: parsedSeparately };
 const transferFields: FieldTypes<AtomicTransferRequest> = {
@@ -78,8 +78,21 @@ export async function createAtomicTransfer(
   context: RequestContext,
 ): Promise<Intent> {
   const request = copyIdempotentRequest(callerRequest, transferFields);
-  if (!Array.isArray(request.legs) || request.legs.length === 0 || request.legs.length > legCountMax) {
-    throw new LedgerError("request_invalid", `legs is not an array of 1 to ${legCountMax} legs`);
+  const { legs, cosigners } = await convertLegs(request, { countMin: 1, countMax: legCountMax }, context);
+  return {
+    ...createReferencedIntent(request, (reference) => ({ kind: "atomic_transfer", legs, reference, cosignatures: [] })),
+    cosigners,
+  };
+}
+
+/** Copies the legs and cosigners before its first `await`. */
+export async function convertLegs(
+  request: AtomicTransferRequest,
+  { countMin, countMax }: { countMin: number; countMax: number },
+  context: RequestContext,
+) {
+  if (!Array.isArray(request.legs) || request.legs.length < countMin || request.legs.length > countMax) {
+    throw new LedgerError("request_invalid", `legs is not an array of ${countMin} to ${countMax} legs`);
   }
   const requestedLegs = Array.from(request.legs, (callerLeg: Leg, index) => {
     const leg = copyRequest(`legs[${index}]`, callerLeg, legFields);
@@ -96,10 +109,7 @@ export async function createAtomicTransfer(
       ...(await convertAmount(request, leg, Object.values(parties), context)),
     })),
   );
-  return {
-    ...createReferencedIntent(request, (reference) => ({ kind: "atomic_transfer", legs, reference, cosignatures: [] })),
-    cosigners,
-  };
+  return { legs, cosigners };
 }
 
 export async function createSupplyChange(
@@ -130,7 +140,7 @@ export function createFreezing(callerRequest: FreezeRequest, isFrozen: boolean):
   }));
 }
 
-async function convertAmount(
+export async function convertAmount(
   request: KeyRequest,
   value: CurrencyAmount,
   accountIds: number[],

@@ -48,6 +48,12 @@ export function matchesIntent(intent: Intent, accountId: number, { format, sende
     const mayBeDefault = operation.reference === zeroReference || sender !== accountId || format === undefined;
     if (!mayBeDefault || intent.hasDefaultReference !== true) return false;
   }
+  if (
+    "reservation" in operation &&
+    "reservation" in intent.operation &&
+    !isDeepStrictEqual(operation.reservation, intent.operation.reservation)
+  )
+    return false;
   const describePostings = (postingSender: number, source: Operation) =>
     listPostings(postingSender, source)
       .map(({ debitedAccount, creditedAccount, minorUnits, currency }) =>

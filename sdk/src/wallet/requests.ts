@@ -63,14 +63,18 @@ export interface RotateKeyRequest extends IdempotentRequest {
 
 const keyFields: FieldTypes<KeyRequest> = { idempotencyKey: parsedSeparately };
 const abortFields: FieldTypes<AbortRequest> = { ...keyFields, attempt: ["number"] };
-const idempotentFields: FieldTypes<IdempotentRequest> = {
+export const idempotentFields: FieldTypes<IdempotentRequest> = {
   ...keyFields,
   retryFailed: ["boolean"],
   replacesAttempt: ["number"],
 };
 export const referencedFields: FieldTypes<ReferencedRequest> = { ...idempotentFields, reference: parsedSeparately };
 export const amountFields = { amount: parsedSeparately, minorUnits: parsedSeparately, currency: parsedSeparately };
-const paymentFields: FieldTypes<PaymentRequest> = { ...referencedFields, ...amountFields, recipient: parsedSeparately };
+export const paymentFields: FieldTypes<PaymentRequest> = {
+  ...referencedFields,
+  ...amountFields,
+  recipient: parsedSeparately,
+};
 const openingFields: FieldTypes<OpenAccountRequest> = {
   ...idempotentFields,
   ownerKey: parsedSeparately,
@@ -147,7 +151,7 @@ export function createEntryCounting(callerRequest: IdempotentRequest): Intent {
   return createIntent(copyIdempotentRequest(callerRequest, idempotentFields), { kind: "enable_entry_count" });
 }
 
-function createIntent(
+export function createIntent(
   { idempotencyKey, retryFailed, replacesAttempt }: IdempotentRequest,
   operation: Operation,
 ): Intent {

@@ -35,6 +35,14 @@ import {
   type PaymentRequest,
   type RotateKeyRequest,
 } from "./requests.js";
+import {
+  type CaptureRequest,
+  createCapture,
+  createReserve,
+  createVoid,
+  type ReserveRequest,
+  type VoidRequest,
+} from "./reservation-requests.js";
 import { fetchKeyStatuses, UnmatchedPayments } from "./unmatched-payments.js";
 
 export interface WalletOptions {
@@ -146,6 +154,23 @@ export class Wallet {
   async payAtomically(request: AtomicTransferRequest): Promise<FinalOutcome> {
     const scope = this.#session.createScope();
     return this.#executeIntent(await createAtomicTransfer(request, this.#createContext(scope)), scope);
+  }
+
+  /** Withholds an amount until its resolver captures or voids it, or it expires. `findReservation` returns its terms. */
+  async reserve(request: ReserveRequest): Promise<FinalOutcome> {
+    const scope = this.#session.createScope();
+    return this.#executeIntent(await createReserve(request, this.#createContext(scope)), scope);
+  }
+
+  /** Pays all or part of a reservation, and releases the remainder. Needs the resolver's wallet. */
+  async captureReservation(request: CaptureRequest): Promise<FinalOutcome> {
+    const scope = this.#session.createScope();
+    return this.#executeIntent(await createCapture(request, this.#createContext(scope)), scope);
+  }
+
+  /** Needs the resolver's wallet. */
+  async voidReservation(request: VoidRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createVoid(request, this.accountId));
   }
 
   /** Needs the wallet of an issuer of the account's currency. */

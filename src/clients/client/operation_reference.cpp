@@ -15,24 +15,25 @@ constexpr std::array<uint8_t, 6> generated_reference_prefix{0xFF, 0x70, 0x6C, 0x
 std::optional<ClientReference> find_reference(const Operation& operation) {
   return visit_operation(
       operation,
-      [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem, SetFrozen> auto& kind) {
+      [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem, SetFrozen, Reserve> auto& kind) {
         return std::optional(kind.reference);
       },
       [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
                      StartGeneration> auto&) { return std::optional<ClientReference>(); },
-      [](const IdMaintenance auto&) { return std::optional<ClientReference>(); });
+      [](const IdMaintenance auto&) { return std::optional<ClientReference>(); },
+      [](const ResolutionKind auto&) { return std::optional<ClientReference>(); });
 }
 
 Operation replace_reference(const Operation& operation, const ClientReference& reference) {
   return visit_operation(
       operation,
-      [&](OneOf<Transfer, AtomicTransfer, Issue, Redeem, SetFrozen> auto kind) -> Operation {
+      [&](OneOf<Transfer, AtomicTransfer, Issue, Redeem, SetFrozen, Reserve> auto kind) -> Operation {
         kind.reference = reference;
         return kind;
       },
       [&](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
                       StartGeneration> auto&) { return operation; },
-      [&](const IdMaintenance auto&) { return operation; });
+      [&](const IdMaintenance auto&) { return operation; }, [&](const ResolutionKind auto&) { return operation; });
 }
 
 ClientReference generate_reference() {

@@ -166,6 +166,8 @@ uint64_t Admission::get_usage_key(const Transaction& transaction) const {
   const bool is_paying = visit_operation(
       transaction.operation,
       [&](const Transfer& transfer) { return can_pay({transaction.sender, transfer.recipient, transfer.amount}); },
+      [&](const Reserve& reserve) { return can_pay({transaction.sender, reserve.recipient, reserve.amount}); },
+      [&](const ResolutionKind auto&) { return executor.get_executed_balance(transaction.sender) > 0; },
       [&](const AtomicTransfer& transfer) {
         // The key decides on refusals, so it must not depend on a balance that the client's token may not read.
         if (!transfer.legs.empty() && transfer.legs.front().sender == transaction.sender)

@@ -41,6 +41,14 @@ bool is_caused_by_tail(const Executor& executor, const Transaction& transaction,
     return transaction.nonce < last_nonce && last_nonce <= nonce_max &&
            !executor.is_any_nonce_finalized(transaction.sender, {transaction.nonce, last_nonce});
   }
+  if (const auto* expiry = find_kind<ExpireReservation>(transaction.operation);
+      expiry != nullptr && reason == SkipReason::not_authorized) {
+    // A later block can authorize it, unless another resolution is final.
+    return std::ranges::none_of(all_resolutions, [&](Resolution resolution) {
+      const PaymentAttempt attempt{derive_resolution_id(expiry->reservation, resolution)};
+      return executor.get_attempt_use(transaction.sender, attempt) == NonceState::finalized;
+    });
+  }
   return reason == SkipReason::expired;
 }
 

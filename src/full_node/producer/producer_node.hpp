@@ -2,6 +2,7 @@
 
 #include "producer/degradation_monitor.hpp"
 #include "producer/query_service.hpp"
+#include "producer/reservation_expirer.hpp"
 #include "producer/sequencer.hpp"
 #include "producer/storage_service.hpp"
 #include "producer/stored_block_scanner.hpp"
@@ -121,6 +122,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   StoredBlockScanner block_scanner_{context_, *stores_.block_store};
   ProvingService proving_;
   QueryService queries_;
+  ReservationExpirer expirer_{
+      sequencer_, [this] { return pipeline_.has_state() && !pipeline_.is_replacing_state() && queries_.is_ready(); }};
   StorageService storage_;
   RecoveryService& recovery_ = storage_.get_recovery();
   ReplicaFeed replica_feed_;

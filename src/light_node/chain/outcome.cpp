@@ -37,7 +37,17 @@ const char* get_outcome_name(Outcome outcome) {
                              "cancelled",
                              "cosigner_id_used",
                              "import_required",
-                             "format_not_accepted"};
+                             "format_not_accepted",
+                             "reservation_limit_reached",
+                             "unknown_reservation",
+                             "not_resolver",
+                             "reservation_captured",
+                             "reservation_voided",
+                             "reservation_expired",
+                             "not_recovery_account",
+                             "recovery_not_requested",
+                             "recovery_delay_pending",
+                             "hot_key_limit_reached"};
   static_assert(names.size() == static_cast<size_t>(get_last_enumerator(Outcome{})) + 1);
   return names.at(static_cast<size_t>(outcome));
 }

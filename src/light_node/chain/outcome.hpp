@@ -31,9 +31,20 @@ enum class Outcome : uint8_t {
   cosigner_id_used,
   import_required,
   format_not_accepted,
+  reservation_limit_reached,
+  unknown_reservation,
+  not_resolver,
+  reservation_captured,
+  reservation_voided,
+  reservation_expired,
+  // Reserved for key recovery and hot keys. No rule has them yet.
+  not_recovery_account,
+  recovery_not_requested,
+  recovery_delay_pending,
+  hot_key_limit_reached,
 };
 constexpr Outcome get_last_enumerator(Outcome) {
-  return Outcome::format_not_accepted;
+  return Outcome::hot_key_limit_reached;
 }
 
 /// Returns the enumerator's name.

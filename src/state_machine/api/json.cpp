@@ -35,6 +35,11 @@ BOOST_DESCRIBE_STRUCT(ImportedId, (), (id, original))
 BOOST_DESCRIBE_STRUCT(ImportIds, (), (ids))
 BOOST_DESCRIBE_STRUCT(EnableIds, (), ())
 BOOST_DESCRIBE_STRUCT(EnableEntryCount, (), ())
+BOOST_DESCRIBE_STRUCT(Reserve, (), (recipient, resolver, amount, valid_for_ms, reference, currency))
+BOOST_DESCRIBE_STRUCT(Reservation, (), (id, payer, recipient, resolver, amount, reference, currency))
+BOOST_DESCRIBE_STRUCT(CaptureReservation, (), (reservation, amount, legs, cosignatures))
+BOOST_DESCRIBE_STRUCT(VoidReservation, (), (reservation))
+BOOST_DESCRIBE_STRUCT(ExpireReservation, (), (reservation))
 
 // Format 1 lacks these fields.
 template <>
@@ -81,6 +86,31 @@ struct JsonCodec<AccountMode> : NamedEnumCodec<AccountMode, get_account_mode_nam
 template <>
 struct JsonCodec<AttemptState> : NamedEnumCodec<AttemptState, get_attempt_state_name> {};
 
+/// What a proof shows of a ReservationSet.
+struct ReservationSummary {
+  uint32_t count = 0;
+  Amount amount = 0;
+  Hash root;
+};
+BOOST_DESCRIBE_STRUCT(ReservationSummary, (), (count, amount, root))
+
+template <>
+struct JsonCodec<ReservationSet> {
+  static json::value write(const ReservationSet& set) {
+    return write_json(ReservationSummary{set.get_count(), set.get_amount(), set.get_root()});
+  }
+
+  static Status read(const json::value& value, const std::string& path, ReservationSet& set) {
+    const auto summary = read_json<ReservationSummary>(value, path);
+    PROOFLEDGER_RETURN_IF_ERROR(summary);
+    if (summary->count == 0 || summary->count > open_reservation_count_max) {
+      return make_json_error(path + ".count", summary->count, fmt::format("1 to {}", open_reservation_count_max));
+    }
+    set = {summary->count, summary->amount, summary->root};
+    return {};
+  }
+};
+
 /// An Account whose unset fields are absent, as in the proofs of version 1.
 struct AccountJson {
   PublicKey key;
@@ -96,10 +126,11 @@ struct AccountJson {
   std::optional<AccountMode> mode;
   std::optional<AccountSections> sections;
   std::optional<uint64_t> entry_count;
+  std::optional<ReservationSet> reservations;
 };
 BOOST_DESCRIBE_STRUCT(AccountJson, (),
                       (key, balance, currency, is_registrar, next_nonce, used_nonces, salt, omitted_nonces, nonce_tree,
-                       is_frozen, mode, sections, entry_count))
+                       is_frozen, mode, sections, entry_count, reservations))
 
 template <>
 struct JsonCodec<Account> {
@@ -109,11 +140,11 @@ struct JsonCodec<Account> {
   }
 
   static json::value write(const Account& account) {
-    return write_json(AccountJson{account.key, account.balance, account.currency, account.is_registrar,
-                                  account.next_nonce, account.used_nonces, omit_if_unset(account.salt),
-                                  omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
-                                  omit_if_unset(account.is_frozen), omit_if_unset(account.mode),
-                                  omit_if_unset(account.sections), omit_if_unset(account.entry_count)});
+    return write_json(AccountJson{
+        account.key, account.balance, account.currency, account.is_registrar, account.next_nonce, account.used_nonces,
+        omit_if_unset(account.salt), omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
+        omit_if_unset(account.is_frozen), omit_if_unset(account.mode), omit_if_unset(account.sections),
+        omit_if_unset(account.entry_count), omit_if_unset(account.reservations)});
   }
 
   static Status read(const json::value& value, const std::string& path, Account& account) {
@@ -130,7 +161,8 @@ struct JsonCodec<Account> {
                  fields.is_frozen.value_or(false),
                  fields.mode.value_or(AccountMode::legacy),
                  fields.sections.value_or(AccountSections()),
-                 fields.entry_count.value_or(0)};
+                 fields.entry_count.value_or(0),
+                 fields.reservations.value_or(ReservationSet())};
     });
   }
 };

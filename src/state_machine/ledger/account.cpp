@@ -15,6 +15,8 @@ constexpr uint8_t frozen_flag = 8;
 constexpr uint8_t mode_unit = 16;
 constexpr uint8_t sections_flag = 64;
 constexpr uint8_t entry_count_flag = 128;
+/// Is added to the encoded entry_count, because the byte of flags is full.
+constexpr uint64_t reservations_flag = uint64_t{1} << 63;
 
 uint8_t get_flags(const Account& account) {
   const bool has_tree_fields = !account.omitted_nonces.empty() || !account.nonce_tree.empty();
@@ -22,14 +24,19 @@ uint8_t get_flags(const Account& account) {
                               (has_tree_fields ? nonce_tree_flag : 0) | (account.is_frozen ? frozen_flag : 0) |
                               (static_cast<uint8_t>(account.mode) * mode_unit) |
                               (account.sections.empty() ? 0 : sections_flag) |
-                              (account.entry_count != 0 ? entry_count_flag : 0));
+                              (account.entry_count != 0 || !account.reservations.is_empty() ? entry_count_flag : 0));
 }
 
-/// A hash in place of entry_count would hide the count from a client, and keep a prover from raising it.
+/// A hash in place of entry_count or reservations would hide them from a client and from the rules.
 Status validate_listed_sections(const Account& account) {
-  if (find_section(account.sections, entry_count_section_type)) {
-    return make_error("account_invalid", "sections has type {}, which only entry_count gives",
-                      entry_count_section_type);
+  for (const uint8_t type : {reservation_section_type, entry_count_section_type}) {
+    if (find_section(account.sections, type)) {
+      return make_error("account_invalid", "sections has type {}, which only the account's fields give", type);
+    }
+  }
+  if (account.reservations.get_amount() > account.balance) {
+    return make_error("account_invalid", "the reserved amount {} exceeds the balance {}",
+                      account.reservations.get_amount(), account.balance);
   }
   return validate_sections(account.sections);
 }
@@ -95,7 +102,8 @@ void Account::encode_to(Writer& writer) const {
     writer.write(nonce_tree);
   }
   if ((flags & sections_flag) != 0) writer.write(sections);
-  if ((flags & entry_count_flag) != 0) writer.write(entry_count);
+  if ((flags & entry_count_flag) != 0) writer.write(entry_count | (reservations.is_empty() ? 0 : reservations_flag));
+  if (!reservations.is_empty()) writer.write(reservations);
 }
 
 void Account::decode_from(Reader& reader) {
@@ -116,6 +124,8 @@ void Account::decode_from(Reader& reader) {
   }
   if ((flags & sections_flag) != 0) reader.read(sections);
   if ((flags & entry_count_flag) != 0) reader.read(entry_count);
+  if ((entry_count & reservations_flag) != 0) reader.read(reservations);
+  entry_count &= ~reservations_flag;
   if (flags != get_flags(*this)) reader.fail("the flags of an account do not match its fields");
 }
 
@@ -124,6 +134,7 @@ Status validate_account(const Account& account) {
 }
 
 Status validate_complete_account(const Account& account) {
+  if (!account.reservations.is_complete()) return make_error("account_invalid", "reservations omits an entry");
   return validate_stored_account(account, false);
 }
 

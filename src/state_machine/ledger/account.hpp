@@ -60,19 +60,22 @@ struct Account {
   Bytes nonce_tree;
   bool is_frozen = false;
   AccountMode mode = AccountMode::legacy;
-  /// Without that of entry_count. Only proofs and witnesses carry them.
+  /// Without those of entry_count and reservations. Only proofs and witnesses carry them.
   AccountSections sections;
   /// The number of entries in the account's statement, from its first enable_entry_count on. 0 before that.
   uint64_t entry_count = 0;
+  /// Those that the account has made. `balance` includes their amounts.
+  ReservationSet reservations;
 
-  AccountSections list_all_sections() const { return add_entry_count(sections, entry_count, salt); }
+  AccountSections list_all_sections() const { return add_salted_sections(sections, entry_count, reservations, salt); }
+  Amount get_available_balance() const { return balance - reservations.get_amount(); }
 
   // Exactly one of these holds.
   bool is_nonce_used(Nonce nonce) const;
   bool is_nonce_omitted(Nonce nonce) const;
   bool is_nonce_unused(Nonce nonce) const { return !is_nonce_used(nonce) && !is_nonce_omitted(nonce); }
 
-  /// The last seven fields take no bytes if they are unset, which gives the encoding of version 1.
+  /// The last eight fields take no bytes if they are unset, which gives the encoding of version 1.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
   bool operator==(const Account&) const = default;
@@ -80,7 +83,7 @@ struct Account {
 
 /// Checks an account of a witness: the balance against amount_max, and the form of its nonces and sections.
 Status validate_account(const Account& account);
-/// Checks an account of a snapshot, whose nonce_tree must also omit no subtree.
+/// Checks an account of a snapshot, whose nonce_tree and reservations must also omit nothing.
 Status validate_complete_account(const Account& account);
 
 /// Sets next_nonce, used_nonces and omitted_nonces to what nonce_tree shows, if there is one.

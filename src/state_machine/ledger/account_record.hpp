@@ -19,8 +19,10 @@ struct alignas(64) AccountRecord {
   uint8_t mode_bits : 2 = 0;
   uint8_t unused_flags : 4 = 0;
   uint32_t has_nonce_set : 1 = 0;
+  /// Belongs to ReservationTable.
+  uint32_t has_reservations : 1 = 0;
   /// Belongs to VersionLog.
-  uint32_t store_value : 31 = 0;
+  uint32_t store_value : 30 = 0;
   uint64_t salt = 0;
 
   AccountMode get_mode() const { return static_cast<AccountMode>(mode_bits); }

@@ -27,9 +27,16 @@ void set_section(AccountSections& sections, uint8_t type, const std::optional<Ha
   if (hash) sections.insert(std::ranges::lower_bound(sections, type, {}, &AccountSection::type), {type, *hash});
 }
 
-AccountSections add_entry_count(AccountSections sections, uint64_t entry_count, uint64_t salt) {
+AccountSections add_salted_sections(AccountSections sections, uint64_t entry_count, const ReservationSet& reservations,
+                                    uint64_t salt) {
+  static constexpr HashDomain reservations_domain("proofledger reservations");
   static constexpr HashDomain count_domain("proofledger entry count");
   if (entry_count != 0) set_section(sections, entry_count_section_type, hash_values(count_domain, salt, entry_count));
+  if (!reservations.is_empty()) {
+    set_section(sections, reservation_section_type,
+                hash_values(reservations_domain, salt, reservations.get_count(), reservations.get_amount(),
+                            reservations.get_root()));
+  }
   return sections;
 }
 

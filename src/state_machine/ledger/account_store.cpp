@@ -33,19 +33,26 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
                      accounts.size());
   for (const Account& account : accounts) {
     entry_counts_.load_count(get_account_count(), account.entry_count);
-    records_.push_back(nonce_table_.create_record(account));
+    AccountRecord record = nonce_table_.create_record(account);
+    reservations_.load_set(get_account_count(), account.reservations, record);
+    records_.push_back(record);
   }
   versions_.reserve_versions(std::min(records_.size() / 32, initial_version_count_max));
 }
 
 StateReader AccountStore::make_reader() const {
   return {[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_, registry_,
+          reservations_,
           [this](AccountId account_id, const PaymentAttempt& payment) { return ids_.get_state(account_id, payment); }};
 }
 
 auto AccountStore::make_writer() {
-  return StateWriter{[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_,
-                     registry_, ids_, entry_counts_};
+  return StateWriter{[this](AccountId account_id) { return find_record(records_, account_id); },
+                     nonce_table_,
+                     registry_,
+                     ids_,
+                     entry_counts_,
+                     reservations_};
 }
 
 std::optional<SkipReason> AccountStore::find_skip_reason(const Transaction& transaction,

@@ -64,6 +64,7 @@ class AccountStore {
     versions_.finalize_through(height);
     ids_.finalize(height);
     entry_counts_.finalize(height);
+    reservations_.finalize(height);
   }
 
   uint32_t get_account_count() const { return static_cast<uint32_t>(records_.size()); }
@@ -76,6 +77,12 @@ class AccountStore {
   const AccountRecord& get_finalized_record(AccountId account_id) const {
     return versions_.get_finalized_record(account_id);
   }
+  const ReservationSet& get_reservation_set(AccountId account_id) const {
+    return reservations_.get_set(account_id, get_record(account_id));
+  }
+  const ReservationSet& get_finalized_reservation_set(AccountId account_id) const {
+    return reservations_.get_finalized_set(account_id, get_finalized_record(account_id));
+  }
   const Registry& get_registry() const { return registry_; }
   const Registry& get_finalized_registry() const {
     const VersionLog::GlobalState* state = versions_.find_finalized_state();
@@ -84,6 +91,7 @@ class AccountStore {
   const NonceTable& get_nonce_table() const { return nonce_table_; }
   const AccountIds& get_ids() const { return ids_; }
   const EntryCounts& get_entry_counts() const { return entry_counts_; }
+  const ReservationTable& get_reservations() const { return reservations_; }
   const VersionLog& get_versions() const { return versions_; }
 
  private:
@@ -99,6 +107,7 @@ class AccountStore {
   NonceTable nonce_table_;
   AccountIds ids_;
   EntryCounts entry_counts_;
+  ReservationTable reservations_;
   Registry registry_;
   VersionLog versions_{records_, nonce_table_};
 };

@@ -21,6 +21,7 @@ struct StateWriter {
   Registry& registry;
   Ids& ids;
   EntryCounts& entry_counts;
+  ReservationTable& reservations;
 };
 
 namespace application_detail {
@@ -118,6 +119,9 @@ void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockD
   visit_postings(transaction.sender, transaction.operation,
                  [&](const Posting& posting) { application_detail::apply_posting(posting, state); });
   application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/false, state);
+  if (const auto reservation = find_reservation(transaction)) [[unlikely]] {
+    state.reservations.apply_change(transaction, descriptor, *state.find_record(reservation->payer));
+  }
 }
 
 /// Undoes apply_outcome(), which must have been the last change of what it modified.
@@ -145,6 +149,9 @@ void revert_outcome(const Transaction& transaction, Outcome outcome, const Block
   });
   for (; !inverses.empty(); inverses.pop_back()) application_detail::apply_posting(inverses.back(), state);
   application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/true, state);
+  if (const auto reservation = find_reservation(transaction)) [[unlikely]] {
+    state.reservations.revert_change(*state.find_record(reservation->payer));
+  }
 }
 
 }  // namespace proofledger

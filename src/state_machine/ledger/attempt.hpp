@@ -39,10 +39,16 @@ void visit_used_attempts(const Transaction& transaction, Outcome outcome, const 
       visit(transaction.sender, PaymentAttempt{id}, original ? AttemptState::applied : AttemptState::cancelled);
     }
   }
+  // An expiry has that id as its own.
+  if (const auto resolved = find_resolution(transaction.operation);
+      resolved && resolved->resolution != Resolution::expired) {
+    const auto& [reservation, resolution] = *resolved;
+    visit(reservation.payer, PaymentAttempt{derive_resolution_id(reservation, resolution)}, AttemptState::applied);
+  }
 }
 
-/// Calls visit(account_id, payment) for each attempt that executing `transaction` may read or write. Attempts may
-/// repeat, and the accounts need not exist.
+/// Calls visit(account_id, payment) for each attempt that executing `transaction` may read or write, or for one in the
+/// same slot. Attempts may repeat, and the accounts need not exist.
 template <typename Visitor>
 void visit_named_attempts(const Transaction& transaction, const Visitor& visit) {
   visit_used_attempts(transaction, Outcome::applied,

@@ -9,6 +9,7 @@
 #include "ledger/block_progress.hpp"
 #include "ledger/finalized_tree.hpp"
 #include "ledger/partial_ids.hpp"
+#include "ledger/reservation_rules.hpp"
 
 namespace proofledger {
 namespace {
@@ -147,6 +148,9 @@ class CursorCommitter final : public Committer {
          ids_.extract_all_paths(list_witness_slots(witness.transactions, witness.account_count))) {
       witness.id_tries.push_back(encode(trie));
     }
+    export_witness_reservations(witness, [this](AccountId account_id) -> const ReservationSet& {
+      return store_.get_reservation_set(account_id);
+    });
     export_witness_registry(store_.get_registry(), hash_registry(store_.get_registry()), witness);
     return witness;
   }
@@ -168,6 +172,7 @@ class CursorCommitter final : public Committer {
         store_.get_nonce_table().export_proven_account(store_.get_finalized_record(account_id), first_nonce);
     account.sections = make_sections(ids_.get_finalized_root(account_id));
     account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
+    account.reservations = store_.get_finalized_reservation_set(account_id).extract_paths({});
     return {account_id, std::move(account), account_count, finalized_tree_.create_proof(store_, ids_, account_id),
             finalized_registry_hash_};
   }
@@ -282,6 +287,10 @@ class CursorCommitter final : public Committer {
         tree_.invalidate_sections(account_id);
       });
       invalidate_entry_counts(transaction);
+      // The section of reservations has the salt. Its other changes all use an id of the account.
+      if (outcome == Outcome::applied && std::holds_alternative<SaltAccounts>(transaction.operation)) {
+        visit_named_accounts(transaction, [this](AccountId account_id) { tree_.invalidate_sections(account_id); });
+      }
     });
     const uint32_t account_count = store_.get_account_count();
     if (account_count < old_account_count) tree_.invalidate_account(account_count - 1);

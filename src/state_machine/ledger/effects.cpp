@@ -7,6 +7,7 @@ namespace proofledger {
 std::vector<AccountId> list_cosigners(AccountId sender, const Operation& operation) {
   std::vector<AccountId> account_ids;
   visit_postings(sender, operation, [&](const Posting& posting) {
+    if (posting.is_reserved) return;
     if (posting.debited_account && *posting.debited_account != sender) account_ids.push_back(*posting.debited_account);
   });
   std::ranges::sort(account_ids);

@@ -15,29 +15,37 @@ struct Posting {
   Amount amount = 0;
   /// The signed currency; zeros in format 1.
   CurrencyCode currency{};
+  /// A reservation authorizes the debit, so that account need not sign.
+  bool is_reserved = false;
 };
 
 /// Calls `visit` with each posting of `operation`, in order of application.
 template <typename Visitor>
 void visit_postings(AccountId sender, const Operation& operation, const Visitor& visit) {
+  const auto visit_legs = [&](std::span<const Leg> legs) {
+    for (const Leg& leg : legs) visit(Posting{leg.sender, leg.recipient, leg.amount, leg.currency});
+  };
   visit_operation(
       operation,
       [&](const Transfer& transfer) { visit(Posting{sender, transfer.recipient, transfer.amount, transfer.currency}); },
-      [&](const AtomicTransfer& transfer) {
-        for (const Leg& leg : transfer.legs) visit(Posting{leg.sender, leg.recipient, leg.amount, leg.currency});
-      },
+      [&](const AtomicTransfer& transfer) { visit_legs(transfer.legs); },
       [&](const Issue& issuance) {
         visit(Posting{std::nullopt, issuance.recipient, issuance.amount, issuance.currency});
       },
       [&](const Redeem& redemption) {
         visit(Posting{redemption.account_id, std::nullopt, redemption.amount, redemption.currency});
       },
+      [&](const CaptureReservation& capture) {
+        const Reservation& terms = capture.reservation;
+        visit(Posting{terms.payer, terms.recipient, capture.amount, terms.currency, /*is_reserved=*/true});
+        visit_legs(capture.legs);
+      },
       [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
-                     StartGeneration> auto&) {},
+                     StartGeneration, Reserve, VoidReservation, ExpireReservation> auto&) {},
       [](const IdMaintenance auto&) {});
 }
 
-/// A field of an account other than its balance, nonces and ids.
+/// A field of an account other than its balance, nonces, ids and reservations.
 enum class Attribute : uint8_t { key, salt, frozen_flag, registrar_flag, mode };
 
 inline bool is_account_range_valid(const SaltAccounts& salting) {
@@ -66,7 +74,8 @@ void visit_attribute_changes(const Transaction& transaction, const Visitor& visi
       },
       [&](const OneOf<BeginImport, EnableIds> auto&) { visit(transaction.sender, Attribute::mode); },
       [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem, AbortAttempt,
-                     CancelId, ImportIds, StartGeneration, EnableEntryCount> auto&) {});
+                     CancelId, ImportIds, StartGeneration, EnableEntryCount> auto&) {},
+      [](const ReservationKind auto&) {});
 }
 
 /// Calls `visit` with the id of each account that executing `transaction` may read or write. Ids may repeat, and the
@@ -80,6 +89,12 @@ void visit_named_accounts(const Transaction& transaction, const Visitor& visit) 
   });
   visit_attribute_changes(transaction, [&](AccountId account_id, Attribute) { visit(account_id); });
   for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) visit(cosignature.account_id);
+  if (const auto* reserve = find_kind<Reserve>(transaction.operation)) {
+    for (const AccountId account_id : {reserve->recipient, reserve->resolver}) visit(account_id);
+  } else if (const auto resolved = find_resolution(transaction.operation)) {
+    const Reservation& terms = resolved->reservation;
+    for (const AccountId account_id : {terms.payer, terms.recipient, terms.resolver}) visit(account_id);
+  }
 }
 
 /// Calls `visit` with the id of each existing account that `outcome` modifies. Ids may repeat.
@@ -92,7 +107,7 @@ void visit_modified_accounts(const Transaction& transaction, Outcome outcome, co
   }
 }
 
-/// Returns the ascending ids of the debited accounts other than `sender`. Each must cosign.
+/// Returns the ascending ids of the debited accounts other than `sender`, except by a reservation. Each must cosign.
 std::vector<AccountId> list_cosigners(AccountId sender, const Operation& operation);
 
 /// A difference of balances modulo 2^64, so that sums in any order cannot overflow.

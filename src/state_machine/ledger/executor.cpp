@@ -222,6 +222,11 @@ class SequentialExecutor final : public Executor {
     return account_id < store_.get_account_count() ? store_.get_record(account_id).balance : 0;
   }
 
+  std::vector<OpenReservation> list_expired_reservations(uint64_t time_ms, size_t count_max) const override {
+    const auto pause = pause_execution();
+    return store_.get_reservations().list_expired(time_ms, count_max);
+  }
+
   std::optional<PublicKey> find_finalized_key(AccountId account_id) const override {
     const auto pause = pause_execution();
     if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
@@ -239,6 +244,7 @@ class SequentialExecutor final : public Executor {
     if (!has_account(account_id, store_.get_account_count())) return std::nullopt;
     Account account = store_.get_nonce_table().describe_account(store_.get_record(account_id));
     account.entry_count = store_.get_entry_counts().get_count(account_id);
+    account.reservations = store_.get_reservation_set(account_id).extract_paths({});
     return account;
   }
 
@@ -247,6 +253,7 @@ class SequentialExecutor final : public Executor {
     if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
     Account account = store_.get_nonce_table().describe_account(store_.get_finalized_record(account_id));
     account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
+    account.reservations = store_.get_finalized_reservation_set(account_id).extract_paths({});
     return account;
   }
 

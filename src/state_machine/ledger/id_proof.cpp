@@ -19,6 +19,7 @@ void visit_proven_attempts(const IdStatus& status, const Visitor& visit) {
 Hash compute_base_hash(Account account) {
   account.sections.clear();
   account.entry_count = 0;
+  account.reservations = {};
   return hash_accounts({&account, 1}).front();
 }
 

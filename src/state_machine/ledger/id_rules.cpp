@@ -32,18 +32,20 @@ bool has_valid_id(const Transaction& transaction) {
   return visit_operation(
       transaction.operation, [&](const BeginImport&) { return id == begin_import_id; },
       [&](const EnableIds&) { return id == enable_ids_id; },
-      [&](const ImportIds&) { return is_reserved_id(id) && id != begin_import_id && id != enable_ids_id; },
+      [&](const ImportIds&) {
+        return is_reserved_id(id) && !is_resolution_id(id) && id != begin_import_id && id != enable_ids_id;
+      },
       [](const CancelNonces&) { return false; },
       [&](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem,
-                      SetFrozen, ChangeRegistry, AbortAttempt, CancelId, StartGeneration, EnableEntryCount> auto&) {
-        return !is_reserved_id(id);
-      });
+                      SetFrozen, ChangeRegistry, AbortAttempt, CancelId, StartGeneration, EnableEntryCount, Reserve,
+                      CaptureReservation, VoidReservation> auto&) { return is_selectable_id(id); },
+      [&](const ExpireReservation&) { return is_resolution_id(id); });
 }
 
 bool is_valid_import(const Transaction& transaction, const AccountRecord& sender, const StateReader& state) {
   const std::vector<ImportedId>& ids = find_kind<ImportIds>(transaction.operation)->ids;
   if (sender.get_mode() != AccountMode::importing || ids.empty() ||
-      std::ranges::any_of(ids, is_reserved_id, &ImportedId::id)) {
+      !std::ranges::all_of(ids, is_selectable_id, &ImportedId::id)) {
     return false;
   }
   std::set<std::pair<IdSlot, uint32_t>> positions;

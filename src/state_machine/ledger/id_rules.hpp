@@ -23,6 +23,11 @@ inline std::optional<SkipReason> check_mode(AccountMode mode, TransactionFormat 
 std::optional<Outcome> check_cosigner_ids(const Transaction& transaction, const Cosignature& cosignature,
                                           const AccountRecord& cosigner, const StateReader& state);
 
+/// Returns true if a sender, a cosigner or an import may use `id` for a payment.
+inline bool is_selectable_id(const PaymentId& id) {
+  return !is_reserved_id(id) && !is_resolution_id(id);
+}
+
 /// Returns true if `transaction` has an id that its kind takes.
 bool has_valid_id(const Transaction& transaction);
 /// Returns true if the import_ids `transaction` applies: it uses all its ids or, as a skip, none.

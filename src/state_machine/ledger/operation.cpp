@@ -21,17 +21,20 @@ Operation remove_currencies(const Operation& operation) {
       },
       [&](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
                       StartGeneration> auto&) { return operation; },
-      [&](const IdMaintenance auto&) { return operation; });
+      [&](const IdMaintenance auto&) { return operation; }, [&](const ReservationKind auto&) { return operation; });
 }
 
 /// Returns `operation` without cosignatures, and with its legs in ascending order.
 Operation normalize_operation(const Operation& operation) {
-  const auto* transfer = find_kind<AtomicTransfer>(operation);
-  if (transfer == nullptr) return replace_cosignatures(operation, {});
-  AtomicTransfer sorted{.legs = transfer->legs, .reference = transfer->reference};
-  std::ranges::sort(sorted.legs, {},
-                    [](const Leg& leg) { return std::tuple(leg.sender, leg.recipient, leg.amount, leg.currency); });
-  return sorted;
+  const auto sort_legs = [](auto kind) -> Operation {
+    kind.cosignatures.clear();
+    std::ranges::sort(kind.legs, {},
+                      [](const Leg& leg) { return std::tuple(leg.sender, leg.recipient, leg.amount, leg.currency); });
+    return kind;
+  };
+  if (const auto* transfer = find_kind<AtomicTransfer>(operation)) return sort_legs(*transfer);
+  if (const auto* capture = find_kind<CaptureReservation>(operation)) return sort_legs(*capture);
+  return replace_cosignatures(operation, {});
 }
 
 }  // namespace
@@ -47,6 +50,11 @@ void ChangeMembership::decode_from(Reader& reader) {
 Status check_size_limits(const AtomicTransfer& transfer) {
   PROOFLEDGER_RETURN_IF_ERROR(check_count("legs", transfer.legs.size(), leg_count_max));
   return check_count("cosignatures", transfer.cosignatures.size(), leg_count_max);
+}
+
+Status check_size_limits(const CaptureReservation& capture) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_count("legs", capture.legs.size(), capture_leg_count_max));
+  return check_count("cosignatures", capture.cosignatures.size(), leg_count_max);
 }
 
 Status check_size_limits(const Issue& issuance) {
@@ -77,12 +85,14 @@ Status check_size_limits(const ChangeRegistry& change) {
 Operation replace_cosignatures(const Operation& operation, std::span<const Cosignature> cosignatures) {
   return visit_operation(
       operation,
-      [&](OneOf<AtomicTransfer, Issue, Redeem> auto kind) -> Operation {
+      [&](OneOf<AtomicTransfer, Issue, Redeem, CaptureReservation> auto kind) -> Operation {
         kind.cosignatures.assign(cosignatures.begin(), cosignatures.end());
         return kind;
       },
       [&](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen,
-                      ChangeRegistry, StartGeneration> auto&) { return operation; },
+                      ChangeRegistry, StartGeneration, Reserve, VoidReservation, ExpireReservation> auto&) {
+        return operation;
+      },
       [&](const IdMaintenance auto&) { return operation; });
 }
 

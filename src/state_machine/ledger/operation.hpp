@@ -7,19 +7,14 @@
 
 #include "base/boxed.hpp"
 #include "base/overloaded.hpp"
-#include "ledger/payment_id.hpp"
-#include "ledger/registry.hpp"
+#include "ledger/reservation.hpp"
 
 namespace proofledger {
 
-/// Minor units of a currency.
-using Amount = uint64_t;
-inline constexpr Amount amount_max = (Amount{1} << 63) - 1;
 /// The highest usable nonce. The first is 0.
 inline constexpr Nonce nonce_max = UINT64_MAX - 1;
 /// Stands in for the nonce of a transaction, record or key that has a payment id instead.
 inline constexpr Nonce no_nonce = UINT64_MAX;
-using ClientReference = FixedBytes<16, struct ClientReferenceTag>;
 
 struct Transfer {
   AccountId recipient = 0;
@@ -75,30 +70,6 @@ struct SaltAccounts {
   bool operator==(const SaltAccounts&) const = default;
 };
 inline constexpr uint32_t salted_account_count_max = 32;
-
-/// The consent of an account other than the transaction's sender. It covers the sender and its nonce or attempt, so it
-/// is used at most once.
-struct Cosignature {
-  AccountId account_id = 0;
-  PublicKey public_key;
-  Signature signature;
-  /// An attempt of the cosigner's own id. Only in format 2.
-  std::optional<PaymentAttempt> payment;
-
-  void encode_to(Writer& writer) const;
-  void decode_from(Reader& reader);
-  bool operator==(const Cosignature&) const = default;
-};
-
-struct Leg {
-  AccountId sender = 0;
-  AccountId recipient = 0;
-  Amount amount = 0;
-  CurrencyCode currency{};
-
-  bool operator==(const Leg&) const = default;
-};
-inline constexpr size_t leg_count_max = 16;
 
 /// Applies all legs, in order, or none. Each leg has one currency.
 struct AtomicTransfer {
@@ -213,18 +184,33 @@ Status check_size_limits(const ChangeRegistry& change);
 using Operation =
     std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, Boxed<AtomicTransfer>,
                  Boxed<Issue>, Boxed<Redeem>, SetFrozen, Boxed<ChangeRegistry>, AbortAttempt, CancelId, BeginImport,
-                 Boxed<ImportIds>, EnableIds, Boxed<StartGeneration>, EnableEntryCount>;
+                 Boxed<ImportIds>, EnableIds, Boxed<StartGeneration>, EnableEntryCount, Boxed<Reserve>,
+                 Boxed<CaptureReservation>, Boxed<VoidReservation>, Boxed<ExpireReservation>>;
 
 /// By index of the alternative.
-inline constexpr auto operation_kind_names = std::to_array<std::string_view>(
-    {"transfer", "open_account", "rotate_key", "cancel_nonces", "change_membership", "salt_accounts", "atomic_transfer",
-     "issue", "redeem", "set_frozen", "change_registry", "abort_attempt", "cancel_id", "begin_import", "import_ids",
-     "enable_ids", "start_generation", "enable_entry_count"});
+inline constexpr auto operation_kind_names = std::to_array<std::string_view>({"transfer",
+                                                                              "open_account",
+                                                                              "rotate_key",
+                                                                              "cancel_nonces",
+                                                                              "change_membership",
+                                                                              "salt_accounts",
+                                                                              "atomic_transfer",
+                                                                              "issue",
+                                                                              "redeem",
+                                                                              "set_frozen",
+                                                                              "change_registry",
+                                                                              "abort_attempt",
+                                                                              "cancel_id",
+                                                                              "begin_import",
+                                                                              "import_ids",
+                                                                              "enable_ids",
+                                                                              "start_generation",
+                                                                              "enable_entry_count",
+                                                                              "reserve",
+                                                                              "capture_reservation",
+                                                                              "void_reservation",
+                                                                              "expire_reservation"});
 static_assert(operation_kind_names.size() == std::variant_size_v<Operation>);
-
-/// Lets one handler take several kinds, but only those that it lists.
-template <typename Kind, typename... Kinds>
-concept OneOf = (std::same_as<Kind, Kinds> || ...);
 
 /// The kinds that change only the sender's sections or its mode.
 template <typename Kind>
@@ -254,11 +240,30 @@ const Kind* find_kind(const Operation& operation) {
   }
 }
 
+/// Refers to the terms inside an operation.
+struct ResolvedReservation {
+  const Reservation& reservation;
+  Resolution resolution;
+};
+
+/// Returns nothing unless `operation` has a ResolutionKind.
+inline std::optional<ResolvedReservation> find_resolution(const Operation& operation) {
+  if (const auto* kind = find_kind<CaptureReservation>(operation)) return {{kind->reservation, Resolution::captured}};
+  if (const auto* kind = find_kind<VoidReservation>(operation)) return {{kind->reservation, Resolution::voided}};
+  if (const auto* kind = find_kind<ExpireReservation>(operation)) return {{kind->reservation, Resolution::expired}};
+  return std::nullopt;
+}
+
 inline std::span<const Cosignature> get_cosignatures(const Operation& operation) {
   return visit_operation(
-      operation, [](const OneOf<AtomicTransfer, Issue, Redeem> auto& kind) { return std::span(kind.cosignatures); },
+      operation,
+      [](const OneOf<AtomicTransfer, Issue, Redeem, CaptureReservation> auto& kind) {
+        return std::span(kind.cosignatures);
+      },
       [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen,
-                     ChangeRegistry, StartGeneration> auto&) { return std::span<const Cosignature>(); },
+                     ChangeRegistry, StartGeneration, Reserve, VoidReservation, ExpireReservation> auto&) {
+        return std::span<const Cosignature>();
+      },
       [](const IdMaintenance auto&) { return std::span<const Cosignature>(); });
 }
 
@@ -273,7 +278,7 @@ bool is_same_operation(const Operation& left, const Operation& right);
 inline bool is_governance_change(const Operation& operation) {
   return visit_operation(
       operation, [](const OneOf<ChangeMembership, ChangeRegistry, StartGeneration> auto&) { return true; },
-      [](const IdMaintenance auto&) { return false; },
+      [](const IdMaintenance auto&) { return false; }, [](const ReservationKind auto&) { return false; },
       [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, AtomicTransfer, Issue, Redeem,
                      SetFrozen> auto&) { return false; });
 }
@@ -285,6 +290,7 @@ inline uint32_t get_weight(const Operation& operation) {
   size_t element_count = 0;
   if (const auto* transfer = find_kind<AtomicTransfer>(operation)) element_count = transfer->legs.size();
   if (const auto* import = find_kind<ImportIds>(operation)) element_count = import->ids.size();
+  if (const auto* capture = find_kind<CaptureReservation>(operation)) element_count = 1 + capture->legs.size();
   return static_cast<uint32_t>(std::max(element_count, 1 + get_cosignatures(operation).size()));
 }
 

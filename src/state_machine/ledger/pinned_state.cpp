@@ -16,6 +16,7 @@ PinnedState::PinnedState(const AccountStore& store, const CurrencyTotals& supply
       saved_bits_(account_count_ / 64 + 1),
       buckets_(account_count_ / bucket_account_count + 1),
       entry_counts_(store.get_entry_counts().get_finalized_counts()),
+      reservations_(store.get_reservations().get_finalized_sets()),
       totals_(std::make_shared<Totals>(Totals{.expected = supply})) {}
 
 void PinnedState::save_overwritten_accounts() {
@@ -45,12 +46,12 @@ AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
   next_account_id_ = end;
   Chunk chunk{.first_id = begin};
   chunk.records.reserve(end - begin);
-  while (!saved_accounts_.empty() && saved_accounts_.begin()->first < end) {
-    chunk.accounts.insert(chunk.accounts.end(), saved_accounts_.extract(saved_accounts_.begin()));
-  }
-  while (!entry_counts_.empty() && entry_counts_.begin()->first < end) {
-    chunk.entry_counts.insert(chunk.entry_counts.end(), entry_counts_.extract(entry_counts_.begin()));
-  }
+  const auto move_entries = [end](auto& source, auto& target) {
+    while (!source.empty() && source.begin()->first < end) target.insert(target.end(), source.extract(source.begin()));
+  };
+  move_entries(saved_accounts_, chunk.accounts);
+  move_entries(entry_counts_, chunk.entry_counts);
+  move_entries(reservations_, chunk.reservations);
   for (AccountId account_id = begin; account_id < end; ++account_id) {
     if (end - account_id > prefetch_batch_size) prefetch_address(&store_.get_record(account_id) + prefetch_batch_size);
     AccountRecord& record = chunk.records.emplace_back(store_.get_finalized_record(account_id));
@@ -88,6 +89,7 @@ std::vector<Account> PinnedState::expand_chunk(Chunk chunk) {
     account.nonce_tree.clear();
   }
   for (const auto& [account_id, count] : chunk.entry_counts) accounts[account_id - chunk.first_id].entry_count = count;
+  for (const auto& [account_id, set] : chunk.reservations) accounts[account_id - chunk.first_id].reservations = set;
   return accounts;
 }
 

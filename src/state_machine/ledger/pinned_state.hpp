@@ -37,6 +37,7 @@ class PinnedState {
     std::map<AccountId, Account> accounts;
     std::vector<SavedCounters> counters;
     EntryCounts::Counts entry_counts;
+    ReservationTable::Sets reservations;
   };
 
   struct Totals {
@@ -59,6 +60,7 @@ class PinnedState {
   std::map<AccountId, Account> saved_accounts_;
   /// Those of the unread accounts.
   EntryCounts::Counts entry_counts_;
+  ReservationTable::Sets reservations_;
   /// Used only by the chunks' readers.
   std::shared_ptr<Totals> totals_;
 };

@@ -12,6 +12,7 @@
 #include "ledger/packed_transactions.hpp"
 #include "ledger/partial_ids.hpp"
 #include "ledger/partial_tree.hpp"
+#include "ledger/reservation_rules.hpp"
 #include "ledger/state_hash.hpp"
 #include "ledger/unprovable_transactions.hpp"
 
@@ -31,6 +32,7 @@ class PartialState {
     for (const Account& account : witness.accounts) {
       entry_counts_.load_count(account_ids_[records_.size()], account.entry_count);
       records_.push_back(nonce_table_.create_record(account));
+      reservations_.load_set(account_ids_[records_.size() - 1], account.reservations, records_.back());
     }
   }
 
@@ -42,9 +44,10 @@ class PartialState {
       return ids_.get_state(account_id, payment);
     };
     const ExecutionResult result =
-        evaluate_transaction(transaction, context, {find, nonce_table_, registry_, get_state});
+        evaluate_transaction(transaction, context, {find, nonce_table_, registry_, reservations_, get_state});
     if (const auto* outcome = std::get_if<Outcome>(&result)) {
-      apply_outcome(transaction, *outcome, descriptor, StateWriter{find, nonce_table_, registry_, ids_, entry_counts_});
+      apply_outcome(transaction, *outcome, descriptor,
+                    StateWriter{find, nonce_table_, registry_, ids_, entry_counts_, reservations_});
       if (opens_account(transaction, *outcome)) {
         records_.push_back(make_opened_record(transaction, descriptor, account_count_));
         account_ids_.push_back(account_count_++);
@@ -102,6 +105,9 @@ class PartialState {
     for (size_t index = 0; index < segment.accounts.size(); ++index) {
       segment.accounts[index].entry_count = entry_counts_.get_count(segment.account_ids[index]);
     }
+    export_witness_reservations(segment, [this](AccountId account_id) -> const ReservationSet& {
+      return reservations_.get_set(account_id, *find_record(account_id));
+    });
     export_witness_registry(registry_, hash_registry(registry_), segment);
   }
 
@@ -138,8 +144,8 @@ class PartialState {
 
   /// Replaces the base hash of the account in `leaf` by its leaf.
   void extend_leaf(AccountId account_id, const AccountRecord& record, Hash& leaf) const {
-    leaf = hash_leaf(leaf,
-                     add_entry_count(ids_.get_sections(account_id), entry_counts_.get_count(account_id), record.salt));
+    leaf = hash_leaf(leaf, add_salted_sections(ids_.get_sections(account_id), entry_counts_.get_count(account_id),
+                                               reservations_.get_set(account_id, record), record.salt));
   }
 
   tl::unexpected<Error> make_multiproof_error() const {
@@ -163,6 +169,7 @@ class PartialState {
   NonceTable nonce_table_;
   PartialIds ids_;
   EntryCounts entry_counts_;
+  ReservationTable reservations_;
   std::span<const Hash> siblings_;
   Registry registry_;
 };
@@ -222,6 +229,7 @@ bool needs_registry(const SegmentWitness& witness) {
 
 Status check_state(const ChainContext& chain, const SegmentWitness& witness) {
   PROOFLEDGER_RETURN_IF_ERROR(check_accounts(witness));
+  PROOFLEDGER_RETURN_IF_ERROR(check_witness_reservations(witness));
   if (witness.registry.has_value() != needs_registry(witness)) {
     return make_error("witness_invalid", "registry must be present exactly if it has a hash or a transaction reads it");
   }
@@ -382,8 +390,10 @@ void export_witness_registry(const Registry& registry, const std::optional<Hash>
 
 size_t estimate_witness_size(const SegmentWitness& witness) {
   size_t size = sum_weights(witness.transactions) * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
-  for (const Account& account : witness.accounts)
+  for (const Account& account : witness.accounts) {
     size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
+    if (!account.reservations.is_empty()) size += encode(account.reservations).size();
+  }
   for (const Bytes& id_trie : witness.id_tries) size += id_trie.size();
   if (witness.registry)
     size += std::span(witness.registry->currencies).size_bytes() + std::span(witness.registry->roles).size_bytes();

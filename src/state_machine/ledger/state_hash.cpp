@@ -13,7 +13,7 @@ constexpr HashDomain state_root_domain("proofledger state root");
 /// A leaf's preimage is this block, followed by the account's used nonce ranges or the root of its nonce tree.
 using LeafBlock = std::array<uint8_t, hash_block_size>;
 
-/// The block is the memory of a record, with zeros in place of has_nonce_set and store_value.
+/// The block is the memory of a record, with zeros in place of the fields from has_nonce_set to store_value.
 constexpr size_t bit_field_offset = offsetof(AccountRecord, currency) + sizeof(CurrencyCode) + sizeof(uint8_t);
 constexpr size_t bit_field_size = offsetof(AccountRecord, salt) - bit_field_offset;
 static_assert(bit_field_offset == 52 && bit_field_size == 4 && sizeof(NonceRange) == 2 * sizeof(Nonce));

@@ -107,8 +107,10 @@ void StateTree::invalidate_all_accounts() {
   dirty_buckets_.resize(get_level_width(store_.get_account_count(), bucket_level));
   std::iota(dirty_buckets_.begin(), dirty_buckets_.end(), 0);
   for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) {
-    if (ids_.compute_root(account_id) || store_.get_entry_counts().get_count(account_id) != 0)
+    if (ids_.compute_root(account_id) || store_.get_entry_counts().get_count(account_id) != 0 ||
+        store_.get_record(account_id).has_reservations) {
       invalidate_sections(account_id);
+    }
   }
 }
 
@@ -132,10 +134,11 @@ void StateTree::update_dirty_sections() {
 }
 
 void StateTree::update_sections(AccountId account_id) {
-  const uint64_t entry_count = store_.get_entry_counts().get_count(account_id);
-  // The account may have been removed, but has no count then.
-  const uint64_t salt = entry_count != 0 ? store_.get_record(account_id).salt : 0;
-  sections_.set_sections(account_id, add_entry_count(make_sections(ids_.compute_root(account_id)), entry_count, salt));
+  if (account_id >= store_.get_account_count()) return sections_.set_sections(account_id, {});
+  sections_.set_sections(
+      account_id,
+      add_salted_sections(make_sections(ids_.compute_root(account_id)), store_.get_entry_counts().get_count(account_id),
+                          store_.get_reservation_set(account_id), store_.get_record(account_id).salt));
 }
 
 Hash StateTree::update_root() {

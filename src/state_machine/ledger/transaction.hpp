@@ -49,6 +49,23 @@ inline const MembershipChange* find_membership_change(const Transaction& transac
   return operation != nullptr ? operation->change.get() : nullptr;
 }
 
+/// Returns the reservation that `transaction` creates or resolves, if any. A reserve without a payment id has none.
+inline std::optional<Reservation> find_reservation(const Transaction& transaction) {
+  if (const auto resolved = find_resolution(transaction.operation)) return resolved->reservation;
+  const auto* reserve = find_kind<Reserve>(transaction.operation);
+  if (reserve == nullptr || !transaction.payment) return std::nullopt;
+  return make_reservation(transaction.sender, transaction.payment->id, *reserve);
+}
+
+/// Returns the expiry of `reservation`, without its generation, expiry_height and signature.
+inline Transaction make_expiry_transaction(const Reservation& reservation) {
+  return {.sender = reservation.payer,
+          .nonce = no_nonce,
+          .operation = ExpireReservation{reservation},
+          .format = TransactionFormat::version_2,
+          .payment = PaymentAttempt{derive_resolution_id(reservation, Resolution::expired)}};
+}
+
 uint64_t sum_weights(std::span<const Transaction> transactions);
 
 /// Returns the digest that identifies a draft. It covers all fields but signatures, and in format 1 no key either.

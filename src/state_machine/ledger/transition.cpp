@@ -5,14 +5,10 @@
 #include "base/assert.hpp"
 #include "chain/copy_guarantee.hpp"
 #include "ledger/id_rules.hpp"
+#include "ledger/reservation_rules.hpp"
 
 namespace proofledger {
 namespace {
-
-/// A receipt's JSON could not represent other bytes.
-bool is_currency_code(const CurrencyCode& code) {
-  return std::ranges::all_of(code, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
-}
 
 bool has_valid_postings(const Transaction& transaction) {
   bool is_valid = true;
@@ -30,7 +26,7 @@ bool has_valid_cosigners(const Transaction& transaction) {
     return std::ranges::equal(cosignatures, debited_ids, {}, &Cosignature::account_id);
   }
   const auto is_valid = [&](const Cosignature& entry) {
-    return entry.account_id != transaction.sender && !(entry.payment && is_reserved_id(entry.payment->id));
+    return entry.account_id != transaction.sender && (!entry.payment || is_selectable_id(entry.payment->id));
   };
   return std::ranges::adjacent_find(cosignatures, std::greater_equal(), &Cosignature::account_id) ==
              cosignatures.end() &&
@@ -59,6 +55,9 @@ bool has_valid_fields(const Transaction& transaction, const TransitionContext& c
         return transaction.payment.has_value();
       },
       [&](const ImportIds&) { return transaction.payment && is_valid_import(transaction, sender, state); },
+      [&](const ReservationKind auto&) {
+        return has_valid_reservation_fields(transaction) && has_valid_cosigners(transaction);
+      },
       [](const StartGeneration&) { return false; },
       [&](const EnableEntryCount&) { return transaction.format != TransactionFormat::version_1; },
       [](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, SetFrozen, ChangeRegistry> auto&) {
@@ -144,6 +143,9 @@ Outcome evaluate_posting(const Transaction& transaction, const Posting& posting,
   if (posting_index != 0) {
     balance += sum_postings(transaction.sender, transaction.operation, *posting.debited_account, posting_index);
   }
+  if (debited->has_reservations) [[unlikely]] {
+    balance -= get_withheld_amount(transaction.operation, *posting.debited_account, *debited, state);
+  }
   return balance < posting.amount ? Outcome::insufficient_funds : Outcome::applied;
 }
 
@@ -196,12 +198,16 @@ Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionConte
 
 }  // namespace
 
+bool is_currency_code(const CurrencyCode& code) {
+  return std::ranges::all_of(code, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
+}
+
 bool reads_registry(const Transaction& transaction) {
   if (transaction.format != TransactionFormat::version_1) return true;
   return visit_operation(
       transaction.operation,
       [](const OneOf<OpenAccount, Issue, Redeem, SetFrozen, ChangeRegistry, StartGeneration> auto&) { return true; },
-      [](const IdMaintenance auto&) { return false; },
+      [](const IdMaintenance auto&) { return false; }, [](const ReservationKind auto&) { return false; },
       [](const OneOf<Transfer, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer> auto&) {
         return false;
       });
@@ -224,7 +230,9 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
     return SkipReason::wrong_generation;
   }
   if (is_expired(transaction, context)) return SkipReason::expired;
-  if (transaction.public_key != sender.key) return SkipReason::wrong_key;
+  if (transaction.public_key != sender.key && find_kind<ExpireReservation>(transaction.operation) == nullptr) {
+    return SkipReason::wrong_key;
+  }
   if (const auto reason = check_mode(sender.get_mode(), transaction.format, transaction.payment)) return reason;
   if (!has_valid_fields(transaction, context, sender, state)) return SkipReason::invalid_fields;
   if (!transaction.payment &&
@@ -235,8 +243,11 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       transaction.operation,
       [&](const ChangeMembership& operation) { return check_membership_change(*operation.change, context); },
       [&](const ChangeRegistry& change) { return check_registry_change(change, context, state); },
+      [&](const ExpireReservation& expiry) { return check_expiry(expiry.reservation, context, state); },
       [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, AtomicTransfer, Issue, Redeem,
-                     SetFrozen, StartGeneration> auto&) { return std::optional<SkipReason>(); },
+                     SetFrozen, StartGeneration, Reserve, CaptureReservation, VoidReservation> auto&) {
+        return std::optional<SkipReason>();
+      },
       [](const IdMaintenance auto&) { return std::optional<SkipReason>(); });
 }
 
@@ -246,11 +257,20 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
   return visit_operation(
       transaction.operation,
       [&](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return evaluate_postings(transaction, state); },
+      [&](const Reserve& reserve) {
+        const Posting posting{transaction.sender, reserve.recipient, reserve.amount, reserve.currency};
+        const Outcome outcome = evaluate_posting(transaction, posting, 0, state);
+        return outcome == Outcome::applied ? evaluate_reserve(transaction.sender, reserve, state) : outcome;
+      },
+      [&](const OneOf<CaptureReservation, VoidReservation> auto&) {
+        const Outcome outcome = evaluate_resolution(transaction, context, state);
+        return outcome == Outcome::applied ? evaluate_postings(transaction, state) : outcome;
+      },
       [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
       [&](const SetFrozen& freezing) { return evaluate_freezing(transaction.sender, freezing, state); },
       [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context, state.registry); },
       [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ImportIds, StartGeneration,
-                     EnableEntryCount> auto&) { return Outcome::applied; },
+                     EnableEntryCount, ExpireReservation> auto&) { return Outcome::applied; },
       [](const AbortAttempt&) { return Outcome::aborted; }, [](const CancelId&) { return Outcome::cancelled; },
       [&](const BeginImport&) { return evaluate_mode_change(transaction.sender, AccountMode::importing, state); },
       [&](const EnableIds&) { return evaluate_mode_change(transaction.sender, AccountMode::ids, state); });

@@ -9,6 +9,7 @@
 #include "ledger/block.hpp"
 #include "ledger/effects.hpp"
 #include "ledger/nonce_table.hpp"
+#include "ledger/reservation_table.hpp"
 
 namespace proofledger {
 
@@ -19,6 +20,7 @@ struct StateReader {
   std::function<const AccountRecord*(AccountId)> find_record;
   const NonceTable& nonce_table;
   const Registry& registry;
+  const ReservationTable& reservations;
   std::function<AttemptState(AccountId, const PaymentAttempt&)> get_attempt_state;
 
   /// Like find_record, but also returns null for a placeholder.
@@ -27,6 +29,9 @@ struct StateReader {
     return record != nullptr && record->get_mode() != AccountMode::placeholder ? record : nullptr;
   }
 };
+
+/// A receipt's JSON could not represent other bytes.
+bool is_currency_code(const CurrencyCode& code);
 
 bool reads_registry(const Transaction& transaction);
 

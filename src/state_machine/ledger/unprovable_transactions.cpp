@@ -12,7 +12,7 @@ bool assigns_unusable_key(const Operation& operation) {
       [](const RotateKey& rotation) { return !is_valid_public_key(rotation.new_key); },
       [](const OneOf<Transfer, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem, SetFrozen,
                      ChangeRegistry, StartGeneration> auto&) { return false; },
-      [](const IdMaintenance auto&) { return false; });
+      [](const IdMaintenance auto&) { return false; }, [](const ReservationKind auto&) { return false; });
 }
 
 std::vector<uint32_t> find_unprovable_transactions(std::span<const Transaction> transactions, const Hash& chain_id) {

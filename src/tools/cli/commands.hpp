@@ -17,6 +17,7 @@ void add_audit_commands(CommandLine& command_line);
 void add_backup_commands(CommandLine& command_line);
 void add_transfer_command(CommandLine& command_line);
 void add_transaction_commands(CommandLine& command_line);
+void add_reservation_commands(CommandLine& command_line);
 void add_registry_commands(CommandLine& command_line);
 void add_registry_show_command(CommandLine& command_line, CLI::App& group);
 void add_supply_commands(CommandLine& command_line);

@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) try {
   add_recovery_commands(command_line);
   add_transfer_command(command_line);
   add_transaction_commands(command_line);
+  add_reservation_commands(command_line);
   add_supply_commands(command_line);
   add_payout_command(command_line);
   add_key_commands(command_line);

@@ -116,7 +116,7 @@ class OperationRun {
       if (account_id == plan_.sender || get_cosignatures(transaction_.operation).empty()) {
         return make_error(usage_error_code,
                           "--cosigner {}: only another wallet than the sender can cosign, and only "
-                          "--legs, an issuance or a redemption",
+                          "--legs, a capture, an issuance or a redemption",
                           account_id);
       }
     }

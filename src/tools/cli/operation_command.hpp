@@ -22,6 +22,11 @@ struct OperationOptions {
   std::optional<uint32_t> validity_seconds;
 };
 
+struct LegsOptions {
+  std::filesystem::path file;
+  std::string decimal_separator;
+};
+
 /// Adds the options of add_key_options() and --nonce.
 void add_identity_options(CLI::App& command, OperationOptions& options);
 /// Also adds --key-file, --wallet-seed-file, --cosigner, --reference, --receipt, --draft and --valid-for.
@@ -53,8 +58,16 @@ struct PlannedOperation {
 Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
                                     const PlannedOperation& plan);
 
-/// Sends the rows of `legs_file` as one atomic transfer. `sender` defaults to that of the first row.
-Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const std::filesystem::path& legs_file,
-                                          char decimal_separator, std::optional<AccountId> sender);
+/// Adds --legs and --decimal-separator.
+void add_legs_options(CLI::App& command, LegsOptions& options, const std::string& description);
+
+/// Connects, and calls `run` with the rows of the file, unless it has invalid ones to report.
+Result<CommandOutput> run_with_legs(
+    const OperationOptions& options, const LegsOptions& legs,
+    const std::function<Result<CommandOutput>(const WalletConnection&, const std::vector<Leg>&)>& run);
+
+/// Sends the rows of the file as one atomic transfer. `sender` defaults to that of the first row.
+Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const LegsOptions& legs,
+                                          std::optional<AccountId> sender);
 
 }  // namespace proofledger

@@ -84,9 +84,9 @@ Status check_funds(const WalletSession& session, Amount due_amount) {
   const Account& account = session.state.account;
   if (due_amount != 0 && account.is_frozen)
     return make_error("sender_frozen", "wallet {} is frozen", session.wallet.get_id());
-  if (due_amount <= account.balance) return {};
+  if (due_amount <= account.get_available_balance()) return {};
   return make_error("insufficient_funds", "wallet {} has {} {}, but the unpaid rows need {}", session.wallet.get_id(),
-                    session.format_amount(account.balance), get_currency_code(session.state.currency),
+                    session.format_amount(account.get_available_balance()), get_currency_code(session.state.currency),
                     session.format_amount(due_amount));
 }
 
@@ -147,7 +147,7 @@ Status run_payout(const PayoutCommandOptions& command_options, const WalletSessi
     boost::json::object& outcomes = summary["outcomes"].as_object();
     if (outcomes.erase("unknown") != 0) outcomes["unpaid"] = plan->due_row_count;
     summary["balance"] = session.format_amount(session.state.account.balance);
-    summary["has_sufficient_funds"] = plan->due_amount <= session.state.account.balance;
+    summary["has_sufficient_funds"] = plan->due_amount <= session.state.account.get_available_balance();
     return check_funds(session, plan->due_amount);
   }
   PROOFLEDGER_RETURN_IF_ERROR(check_funds(session, plan->due_amount));

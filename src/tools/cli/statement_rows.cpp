@@ -29,6 +29,11 @@ enum Column : uint8_t {
   payment_id
 };
 
+/// Returns the reservation that `entry` creates or resolves, if any.
+std::optional<Reservation> find_entry_reservation(const OutcomeEntry& entry) {
+  return find_reservation({.sender = entry.record.sender, .operation = entry.operation, .payment = entry.payment});
+}
+
 /// Returns the other wallets of the postings of `account_id`, separated by spaces.
 std::string format_counterparties(const OutcomeEntry& entry, AccountId account_id, std::span<const Posting> postings) {
   std::set<AccountId> account_ids;
@@ -36,6 +41,9 @@ std::string format_counterparties(const OutcomeEntry& entry, AccountId account_i
     if (posting.debited_account == account_id && posting.credited_account)
       account_ids.insert(*posting.credited_account);
     if (posting.credited_account == account_id && posting.debited_account) account_ids.insert(*posting.debited_account);
+  }
+  if (const auto terms = find_entry_reservation(entry); terms && account_ids.empty()) {
+    return std::to_string(account_id == terms->payer ? terms->recipient : terms->payer);
   }
   // An issuer or a compliance authority and the wallet that it acts on are each other's counterparty.
   if (account_ids.empty() && account_id != entry.record.sender) return std::to_string(entry.record.sender);
@@ -106,6 +114,15 @@ StatementRow StatementFormatter::format_net_row(const StatementEntry& entry, std
   row[counterparty] = format_counterparties(entry.entry, account_id_, postings);
   if (const auto value = find_reference(operation)) row[reference] = format_reference(*value);
   if (const auto* freezing = find_kind<SetFrozen>(operation)) row[kind] = freezing->is_frozen ? "freeze" : "unfreeze";
+  // These two connect the rows of one reservation.
+  if (const auto terms = find_entry_reservation(entry.entry)) {
+    row[payment_id] = format_hex(terms->id);
+    row[reference] = format_reference(terms->reference);
+    if (postings.empty()) {
+      std::tie(row[amount], row[currency]) =
+          format_posting_amount({.amount = terms->amount, .currency = terms->currency});
+    }
+  }
   const BalanceChange net_change = sum_postings(record.sender, operation, account_id_);
   if (postings.size() == 1) {
     std::tie(row[amount], row[currency]) = format_posting_amount(postings.front());

@@ -54,7 +54,8 @@ Result<TransactionDraft> load_draft(const DraftOptions& options, const WalletCon
       });
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   // A counterparty must not pass off a key rotation as a payment.
-  if (const Operation& operation = draft->transaction.operation; !find_reference(operation)) {
+  if (const Operation& operation = draft->transaction.operation;
+      !find_reference(operation) && !find_resolution(operation)) {
     return make_error("draft_invalid", "no command drafts the kind {}", operation_kind_names.at(operation.index()));
   }
   const std::string digest = format_hex(draft->compute_digest());

@@ -10,8 +10,7 @@ struct TransferOptions {
   std::optional<AccountId> sender;
   std::optional<AccountId> recipient;
   std::optional<std::string> amount;
-  std::filesystem::path legs_file;
-  std::string decimal_separator;
+  LegsOptions legs;
 };
 
 /// Returns the error of an amount that is invalid in every currency, so that it is reported without a connection.
@@ -60,11 +59,7 @@ Result<CommandOutput> run_plain_transfer(const OperationOptions& options, Accoun
 }
 
 Result<CommandOutput> run_transfer(const TransferOptions& options) {
-  if (!options.legs_file.empty()) {
-    const char separator = options.decimal_separator == "point" ? '.' : ',';
-    return run_atomic_transfer(options.operation, options.legs_file,
-                               options.decimal_separator.empty() ? '\0' : separator, options.sender);
-  }
+  if (!options.legs.file.empty()) return run_atomic_transfer(options.operation, options.legs, options.sender);
   if (!options.sender || !options.recipient || !options.amount) {
     return make_error(usage_error_code, "--from, --to and --amount are required without --legs");
   }
@@ -87,12 +82,8 @@ void add_transfer_command(CommandLine& command_line) {
       ->transform(make_address_parser())
       ->type_name("ID");
   command.add_option("--amount", options->amount, "In the sender's currency, such as 12.50")->type_name("DECIMAL");
-  command.add_option("--legs", options->legs_file, "Up to 16 rows sender,recipient,amount, of which all apply or none")
-      ->excludes("--to", "--amount")
-      ->type_name("CSV");
-  command.add_option("--decimal-separator", options->decimal_separator, "For amounts of --legs such as 1.234")
-      ->check(CLI::IsMember({"point", "comma"}))
-      ->needs("--legs");
+  add_legs_options(command, options->legs, "Up to 16 rows sender,recipient,amount, of which all apply or none");
+  command.get_option("--legs")->excludes("--to", "--amount");
   add_connection_options(command, options->operation.wallet.connection);
   add_replicas_option(command, options->operation.wallet.connection);
   add_timeout_option(command, options->operation.wallet);

@@ -126,6 +126,8 @@ Result<CommandOutput> run_balance(const WalletOptions& options) {
                {"address", format_address(options.account_id)},
                {"currency", get_currency_code(state.currency)},
                {"final_balance", session->format_amount(state.account.balance)},
+               {"available_balance", session->format_amount(state.account.get_available_balance())},
+               {"reservation_count", state.account.reservations.get_count()},
                {"final_height", state.height},
                {"pending_balance", session->format_amount(is_newer ? pending->balance : state.account.balance)},
                {"pending_height", is_newer ? executed->executed_height : state.height},

@@ -16,7 +16,15 @@ export function describeEntry(entry) {
   if (operation.recipient === payoutLogRecipient && BigInt(nonce) >> 32n === 2n ** 31n) {
     return { ...entry, kind: "payout_log_entry", outcome: "recorded" };
   }
-  const { recipient, amount, reference, account_id: account } = operation;
+  // A resolution has the terms of its reservation, and a capture also an amount of its own.
+  const {
+    recipient,
+    amount,
+    reference,
+    currency,
+    resolver,
+    account_id: account,
+  } = { ...operation.reservation, ...operation };
   const freezingKind = operation.is_frozen ? "freeze" : "unfreeze";
   const kind = operation.kind === "set_frozen" ? freezingKind : operation.kind;
   const currencyAccount = kind === "transfer" ? entry.sender : (recipient ?? account);
@@ -27,22 +35,25 @@ export function describeEntry(entry) {
     outcome: kind === "cancel_nonces" ? "cancelled" : entry.outcome,
     recipient,
     account,
+    payer: kind === "reserve" ? entry.sender : operation.reservation?.payer,
+    resolver,
     amount,
-    currency: operation.currency ?? entry.postings?.[0].currency,
+    currency: currency ?? entry.postings?.[0].currency,
     currencyAccount,
     reference: reference && formatReference(reference),
   };
 }
 
 /**
- * Returns the accounts that pay `accountId` or that it pays.
+ * Returns the accounts that pay `accountId` or that it pays, also by a reservation.
  *
  * @param {any} entry A result of `describeEntry`.
  * @param {number} accountId
  */
 export function listCounterparties(entry, accountId) {
   /** @type {{sender: number, recipient: number}[]} */
-  const legs = entry.kind === "transfer" ? [entry] : (entry.operation.legs ?? []);
+  const legs = entry.kind === "transfer" ? [entry] : [...(entry.operation.legs ?? [])];
+  if (entry.payer !== undefined) legs.push({ sender: entry.payer, recipient: entry.recipient });
   const ownLegs = legs.filter(({ sender, recipient }) => sender === accountId || recipient === accountId);
   return [...new Set(ownLegs.map(({ sender, recipient }) => (sender === accountId ? recipient : sender)))];
 }

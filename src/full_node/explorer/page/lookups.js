@@ -68,6 +68,10 @@ export async function* lookUpAccount(accountText = "", fromDate = "", toDate = "
   const formatMoney = await createMoneyFormatter(final.currency);
   yield createFieldList({
     "Final balance": `${formatMoney(final.balance)} at height ${formatCount(final.height)}`,
+    "Available balance":
+      final.reservations && formatMoney(String(BigInt(final.balance) - BigInt(final.reservations.amount))),
+    "Open reservations":
+      final.reservations && `${formatCount(final.reservations.count)}, for ${formatMoney(final.reservations.amount)}`,
     "Pending balance": `${formatMoney(pending.balance)} at height ${formatCount(pending.height)}`,
     Finality:
       state === "stalled"

@@ -67,6 +67,9 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
         render: (row) =>
           (row.counterparties.length === 1 && createAccountLink(row.counterparties[0])) || formatName(row.kind),
       },
+      ...(rows.some((row) => row.payer !== undefined)
+        ? [{ title: "Operation", render: (/** @type {any} */ row) => formatName(row.kind) }]
+        : []),
       { title: "Reference", render: (row) => (row.reference ? createCode(row.reference) : "") },
       { title: "Outcome", render: (row) => createOutcome(row.outcome) },
       { title: "Change", isNumber: true, render: (row) => (row.change === "0" ? "" : formatMoney(row.change)) },
@@ -149,6 +152,7 @@ async function fetchRows(accountId, query, text, firstPage) {
       const timeText = formatTime(entry.time_ms) + (entry.latest_time_ms === undefined ? "" : " (estimated)");
       const row = { ...describeEntry(entry), change, balance, timeText };
       row.counterparties = listCounterparties(row, accountId);
+      row.operation = { ...row.operation.reservation, ...row.operation };
       const { reference } = row.operation;
       if (matchesText(row, text.toLowerCase()) || hashedReferences.includes(reference)) rows.push(row);
       else if (reference !== undefined && row.reference === reference) hashedCount++;

@@ -30,16 +30,22 @@ function createPaymentLink(accountId, id) {
 /** @param {any} entry A result of `describeEntry`, without `outcome` while it is pending. */
 async function* renderTransaction(entry) {
   const { operation, payment, sender } = entry;
-  const [amountText] = await formatAmounts([entry]);
+  const { reservation } = operation;
+  const [amountText, reservedText] = await formatAmounts([entry, { ...entry, amount: reservation?.amount }]);
   const isOpening = entry.kind === "open_account" && entry.outcome === "applied";
   yield createFieldList({
     Outcome: entry.height === undefined ? undefined : createOutcome(entry.outcome),
     Block: entry.height && createBlockLink(entry.height),
     Operation: formatName(entry.kind),
     Sender: createAccountLink(sender),
+    Payer: reservation && createAccountLink(entry.payer),
     Recipient: createAccountLink(entry.recipient),
+    Resolver: createAccountLink(entry.resolver),
     Account: createAccountLink(entry.account),
     Amount: amountText || undefined,
+    "Reserved amount": entry.kind === "capture_reservation" ? reservedText : undefined,
+    "Valid for": operation.valid_for_ms && `${formatCount(BigInt(operation.valid_for_ms))} ms`,
+    Reservation: reservation && createElement("code", "", createPaymentLink(reservation.payer, reservation.id)),
     Reference: entry.reference ? createCode(entry.reference) : undefined,
     "Opened account": isOpening ? createAccountLink(entry.opened_account) : undefined,
     "Cancelled nonces": operation.last_nonce && `${entry.nonce} to ${operation.last_nonce}`,
@@ -49,7 +55,7 @@ async function* renderTransaction(entry) {
     Attempt: payment && String(payment.attempt),
     "Transaction hash": entry.transaction_hash && createCode(entry.transaction_hash),
   });
-  if (operation.legs) yield await createLegTable(entry);
+  if (operation.legs?.length > 0) yield await createLegTable(entry);
   /** @type {any[]} */
   const cosignatures = operation.cosignatures ?? [];
   if (!cosignatures.some((cosignature) => cosignature.payment)) return;
@@ -63,7 +69,7 @@ async function* renderTransaction(entry) {
   ]);
 }
 
-/** @param {any} entry An atomic transfer. */
+/** @param {any} entry An atomic transfer or a capture. */
 async function createLegTable(entry) {
   /** @type {any[]} */
   const legs = entry.operation.legs;
