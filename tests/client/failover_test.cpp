@@ -10,7 +10,8 @@ TEST(ClientRouting, SpreadsSendersAndVerifiesEachCertificateOnce) {
   for (const ProducerBehavior& behavior : client.behaviors) EXPECT_GE(behavior.received.size(), 100);
   const ClientStatistics statistics = client.get_core().get_statistics();
   EXPECT_EQ(statistics.resend_count, 0);
-  EXPECT_EQ(statistics.certificate_verification_count, 10);
+  // One for each block with receipts, and that of the head.
+  EXPECT_EQ(statistics.certificate_verification_count, 11);
 }
 
 TEST(ClientRouting, SpreadsOneSenderWhateverItsNonces) {

@@ -67,6 +67,8 @@ TEST_F(HeadVerifierTest, RejectsTheBlocksThatItsGenerationHasLost) {
 
 TEST_F(HeadVerifierTest, AcceptsKeptCertificatesOnlyBelowTheHead) {
   ASSERT_TRUE(verifier.verify_head(challenge, make_head(/*keeps_certificates=*/true)));
+  EXPECT_EQ(verify_height(2), "answer_unconfirmed");
+  verifier.confirm_headers(std::array{hash_header(headers[1])});
   EXPECT_EQ(verify_height(2), "ok");
   EXPECT_EQ(verify_height(4), "block_lost");
 }

@@ -41,3 +41,16 @@ a certificate that is not void. The client follows at most 65,536, and otherwise
 
 It had the same fault with any number of endpoints, because it returned the first proof that verified, and knew no rule for void certificates. It always asks for a certificate before a
 blocking read of the state. For the registry, which a payment reads anyway, the certificate comes with the same query.
+
+Two gaps remained, and `DeclaredLossTest` has both. It accepted any void certificate below the head of a declared loss. And a submission read no head, so a client that only submitted a
+signed transaction, or that had run since before the restore, knew no generation.
+
+| Option | Verdict, by argument |
+|---|---|
+| Link every such block to the head by headers | A declared loss has the lock 0, and a year under load has 630 million headers |
+| Only a second producer | A client with one endpoint could read no old receipt |
+| Reject the response, and check in the background | A receipt would wait for the submission's next attempt, and a page of many blocks for as many attempts |
+| A head before each submission | One more round trip for every payment |
+| **Hold the response until a second producer has its header, or its own has linked it; hold outcomes until there is a head** | Chosen, as in the SDK. The first submission asks for the head beside its transaction. |
+
+A restore closes every honest connection, so the head is read again once over a third have closed. The loss of one failure domain of four stays below that.

@@ -30,23 +30,37 @@ ClientCore::ClientCore(Runtime runtime, const ChainContext& chain, ClientSetting
       queries_(runtime, settings_, pool_, verifier_),
       submissions_(
           {.runtime = runtime, .settings = settings_, .pool = pool_, .verifier = verifier_, .statistics = statistics_}),
+      survival_({.runtime = runtime,
+                 .settings = settings_,
+                 .epochs = epochs_,
+                 .pool = pool_,
+                 .verifier = verifier_,
+                 .queries = queries_,
+                 .on_response =
+                     [this](uint32_t producer_index, ClientResponse response) {
+                       std::ignore =
+                           record_status(producer_index, handle_response(producer_index, std::move(response)));
+                     }}),
       follower_({.runtime = runtime,
                  .epochs = epochs_,
                  .timeout = settings_.attempt_timeout,
                  .on_epoch_started = std::bind_front(&ProducerPool::set_membership, &pool_),
-                 .on_response = [this](uint32_t producer_index, ClientResponse response) {
-                   std::ignore = record_status(producer_index, handle_response(producer_index, std::move(response)));
+                 .on_response = [this](uint32_t producer_index, ClientResponse response, size_t encoded_size) {
+                   std::ignore =
+                       record_status(producer_index, check_response(producer_index, std::move(response), encoded_size));
                  }}) {
   runtime.scheduler.schedule_periodic(client_tick_interval, [this] { handle_tick(); });
 }
 
 Status ClientCore::submit(std::span<const Submission> submissions, ResultHandler on_results) {
   PROOFLEDGER_RETURN_IF_ERROR(check_in_flight_count(settings_, get_in_flight_count() + submissions.size()));
+  survival_.request_head();
   submissions_.add_submissions(submissions, std::move(on_results));
   return {};
 }
 
 void ClientCore::start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer) {
+  if (std::holds_alternative<HeadQuery>(query)) on_answer = survival_.observe_head(std::move(on_answer));
   queries_.start_query(std::move(query), producer_index, std::move(on_answer));
 }
 
@@ -87,6 +101,7 @@ void ClientCore::on_disconnected(NodeId peer) {
   if (peer == bootstrap_peer) return;
   pool_.set_connected(peer.index, false);
   guard_.handle_disconnection(peer.index);
+  survival_.handle_disconnection(peer.index);
   queries_.handle_disconnection(peer.index);
   submissions_.handle_disconnection(peer.index);
 }
@@ -97,7 +112,7 @@ Status ClientCore::on_message(NodeId peer, Channel channel, ByteSpan message) {
   pool_.record_message(peer.index);
   return record_status(peer.index, decode<ClientResponse>(message).and_then([&](ClientResponse response) {
     if (follower_.defer_response(peer.index, response, message.size())) return Status();
-    return handle_response(peer.index, std::move(response));
+    return check_response(peer.index, std::move(response), message.size());
   }));
 }
 
@@ -106,6 +121,20 @@ Status ClientCore::record_status(uint32_t producer_index, Status status) {
   if (status || (settings_.checkpoint && status.error().code == "epoch_retired")) return {};
   ++statistics_.invalid_response_count;
   pool_.penalize(producer_index);
+  return status;
+}
+
+Status ClientCore::check_response(uint32_t producer_index, ClientResponse response, size_t encoded_size) {
+  // The answers for the guard and for the checker do not reach verifier_.
+  auto* answer = std::get_if<QueryResponse>(&response);
+  const bool is_internal = answer != nullptr && answer->request_id >= survival_check_first_request_id;
+  Status status;
+  if (is_internal && answer->request_id != chain_check_request_id) {
+    status = survival_.handle_answer(producer_index, std::move(*answer));
+  } else if (is_internal || !survival_.defer_response(producer_index, response, encoded_size)) {
+    status = handle_response(producer_index, std::move(response));
+  }
+  survival_.release_responses();
   return status;
 }
 
@@ -147,6 +176,7 @@ void ClientCore::handle_tick() {
   pool_.poll_producers(get_in_flight_count() == 0 && queries_.is_idle());
   follower_.handle_tick();
   guard_.handle_tick();
+  survival_.handle_tick();
   queries_.handle_tick();
   submissions_.handle_tick();
 }

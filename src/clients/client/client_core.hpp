@@ -4,6 +4,7 @@
 #include "client/epoch_follower.hpp"
 #include "client/query_dispatcher.hpp"
 #include "client/submission_tracker.hpp"
+#include "client/survival_checker.hpp"
 
 namespace proofledger {
 
@@ -40,6 +41,8 @@ class ClientCore final : public TransportHandler {
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override;
 
  private:
+  /// Takes a response whose epochs are known.
+  Status check_response(uint32_t producer_index, ClientResponse response, size_t encoded_size);
   Status handle_response(uint32_t producer_index, ClientResponse response);
   /// Penalizes the producer if `status` shows a fault of it, and returns that fault.
   Status record_status(uint32_t producer_index, Status status);
@@ -54,6 +57,7 @@ class ClientCore final : public TransportHandler {
   FinalityVerifier verifier_;
   QueryDispatcher queries_;
   SubmissionTracker submissions_;
+  SurvivalChecker survival_;
   EpochFollower follower_;
   /// The indexes of those that could not decode a request since the last "version_mismatch".
   std::set<uint32_t> outdated_producers_;

@@ -1,33 +1,13 @@
 #include "client/epoch_follower.hpp"
 
+#include "client/response_visitor.hpp"
 #include "membership/messages.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr size_t deferred_size_max_per_producer = 2 * message_size_max;
 /// While one producer supplies a long history, the others are not asked for each further batch of it.
 constexpr Duration report_delay = 100ms;
-
-/// Returns the highest epoch of a certificate anywhere in `value`.
-template <typename Value>
-Epoch find_highest_epoch(const Value& value) {
-  using namespace codec_detail;
-  Epoch epoch = 0;
-  const auto visit = [&](const auto& part) { epoch = std::max(epoch, find_highest_epoch(part)); };
-  if constexpr (std::is_same_v<Value, FinalityProof>) {
-    epoch = value.certificate.vote.epoch;
-  } else if constexpr (is_instance<Value, std::vector>) {
-    std::ranges::for_each(value, visit);
-  } else if constexpr (is_instance<Value, std::optional>) {
-    if (value) visit(*value);
-  } else if constexpr (is_instance<Value, std::variant>) {
-    std::visit(visit, value);
-  } else if constexpr (std::is_aggregate_v<Value> && !is_raw<Value> && !std::is_same_v<Value, Transaction>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { visit(field); });
-  }
-  return epoch;
-}
 
 }  // namespace
 
@@ -68,7 +48,9 @@ Status EpochFollower::handle_message(NodeId peer, ByteSpan message) {
 }
 
 bool EpochFollower::defer_response(uint32_t producer_index, ClientResponse& response, size_t encoded_size) {
-  const Epoch epoch = find_highest_epoch(response);
+  Epoch epoch = 0;
+  visit_response_parts<FinalityProof>(
+      response, [&](const FinalityProof& proof) { epoch = std::max(epoch, proof.certificate.vote.epoch); });
   if (epoch <= epoch_) return false;
   const NodeId peer = make_producer_id(producer_index);
   Peer& state = peers_[peer];
@@ -88,7 +70,7 @@ void EpochFollower::release_responses() {
         state.responses.push_back(std::move(deferred));
       } else {
         state.deferred_size -= deferred.encoded_size;
-        dependencies_.on_response(peer.index, std::move(deferred.response));
+        dependencies_.on_response(peer.index, std::move(deferred.response), deferred.encoded_size);
       }
     }
   }

@@ -20,7 +20,7 @@ class EpochFollower {
     Duration timeout;
     std::function<void(const ChainContext&)> on_epoch_started;
     /// Receives each deferred response once its epoch is known, or after the timeout.
-    std::function<void(uint32_t producer_index, ClientResponse)> on_response;
+    std::function<void(uint32_t producer_index, ClientResponse, size_t encoded_size)> on_response;
   };
 
   explicit EpochFollower(Dependencies dependencies);

@@ -9,9 +9,11 @@
 
 namespace proofledger {
 
-// The request ids of the pool's status polls and of the ChainGuard. Other queries start at 1.
+// The request ids of the pool's status polls and of the ChainGuard, and the first of the SurvivalChecker. Other queries
+// start at 1.
 inline constexpr uint64_t status_poll_request_id = 0;
 inline constexpr uint64_t chain_check_request_id = UINT64_MAX;
+inline constexpr uint64_t survival_check_first_request_id = uint64_t{1} << 63;
 
 /// The connections of a client, with the health of each producer and the chain heights that they report.
 class ProducerPool {

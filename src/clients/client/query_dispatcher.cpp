@@ -183,11 +183,12 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
 }
 
 QueryDispatcher::QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool,
-                                 FinalityVerifier& verifier)
+                                 FinalityVerifier& verifier, uint64_t first_request_id)
     : scheduler_(runtime.scheduler),
       settings_(settings),
       pool_(pool),
       verifier_(verifier),
+      next_request_id_(first_request_id),
       rotation_offset_(static_cast<uint32_t>(runtime.random.draw_uint64())) {}
 
 void QueryDispatcher::start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer) {
@@ -262,7 +263,9 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
         settings_.checkpoint && status.error().code == "epoch_retired"
             ? make_error("before_checkpoint", "producer-{}: {}; to read data that old, run without the checkpoint",
                          producer_index, status.error().message)
-            : make_error("answer_invalid", "producer-{}: {}", producer_index, status.error().message);
+            : make_error(
+                  status.error().code == "answer_unconfirmed" ? status.error().code : ErrorCode("answer_invalid"),
+                  "producer-{}: {}", producer_index, status.error().message);
     pending.last_error = error.value();
     if (pending.pinned_producer) finish_query(entry, error);
     return status;

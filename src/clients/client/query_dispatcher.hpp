@@ -23,7 +23,8 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
 /// Nor does a page of a statement prove that it omits nothing, so it needs an equal page of a second producer.
 class QueryDispatcher {
  public:
-  QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, FinalityVerifier& verifier);
+  QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, FinalityVerifier& verifier,
+                  uint64_t first_request_id = status_poll_request_id + 1);
 
   /// With `producer_index`, only that producer is asked. Calls `on_answer` exactly once, possibly inside this call.
   void start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer);
@@ -82,7 +83,7 @@ class QueryDispatcher {
   FinalityVerifier& verifier_;
   QueryMap queries_;
   Height verified_height_ = 0;
-  uint64_t next_request_id_ = status_poll_request_id + 1;
+  uint64_t next_request_id_;
   /// Spreads the first queries of different clients over the producers.
   uint32_t rotation_offset_;
   /// Under the smallest quota, the answered queries leave the token in debt until then.

@@ -6,6 +6,7 @@ namespace proofledger {
 namespace {
 
 constexpr size_t cached_certificate_count_max = 4096;
+constexpr size_t confirmed_header_count_max = size_t{1} << 18;
 constexpr HashDomain certificate_cache_domain("proofledger certificate cache");
 
 }  // namespace
@@ -37,6 +38,7 @@ Status FinalityVerifier::verify_head(const Hash& challenge, const HeadAnswer& an
       verify_read_certificate(**chain, challenge, answer.certificate, answer.ancestors, header));
   PROOFLEDGER_RETURN_IF_ERROR(verify_registry(answer.registry));
   head_height_ = header.height;
+  if (generations_ != answer.registry.proof.registry.generations) confirmed_hashes_.clear();
   generations_ = answer.registry.proof.registry.generations;
   return {};
 }
@@ -44,22 +46,41 @@ Status FinalityVerifier::verify_head(const Hash& challenge, const HeadAnswer& an
 // Each epoch has its own views, so those that ended the earlier epochs count too.
 bool FinalityVerifier::is_certificate_void(const FinalityProof& proof, const Generation& generation) const {
   const Vote& vote = proof.certificate.vote;
-  if (proof.headers.front().height <= generation.lock_height || vote.rank.view >= generation.number) return false;
+  if (vote.justify_tip.height <= generation.lock_height || vote.rank.view >= generation.number) return false;
   return std::ranges::none_of(epochs_->read_handovers(0, SIZE_MAX), [&](const Handover& handover) {
     return handover.delta.epoch < vote.epoch && handover.finality.certificate.vote.rank.view >= generation.number;
   });
+}
+
+Survival FinalityVerifier::get_survival(const FinalityProof& proof) const {
+  const Height height = proof.headers.front().height;
+  Survival survival = Survival::confirmed;
+  for (const Generation& generation : generations_) {
+    if (!is_certificate_void(proof, generation)) continue;
+    // Below the head, the blocks that survive such a generation have void certificates too.
+    const bool may_survive = (generation.keeps_certificates || generation.lock_height == 0) && height < head_height_;
+    if (!may_survive && height > generation.lock_height) return Survival::lost;
+    if (!is_header_confirmed(proof.certificate.vote.justify_tip.header_hash)) survival = Survival::unconfirmed;
+  }
+  return survival;
+}
+
+void FinalityVerifier::confirm_headers(std::span<const Hash> header_hashes) {
+  if (confirmed_hashes_.size() > confirmed_header_count_max) confirmed_hashes_.clear();
+  confirmed_hashes_.insert(header_hashes.begin(), header_hashes.end());
 }
 
 Status FinalityVerifier::verify_finality(const FinalityProof& proof) {
   PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(proof));
   PROOFLEDGER_RETURN_IF_ERROR(verify_cached_certificate(proof.certificate));
   const Height height = proof.headers.front().height;
-  for (const Generation& generation : generations_) {
-    // Below the head, the blocks that survive such a generation have void certificates too.
-    const bool may_survive = (generation.keeps_certificates || generation.lock_height == 0) && height < head_height_;
-    if (!may_survive && is_certificate_void(proof, generation)) {
-      return make_error("block_lost", "generation {} has lost block {}", generation.number, height);
-    }
+  const Survival survival = get_survival(proof);
+  if (survival == Survival::lost) return make_error("block_lost", "a generation has lost block {}", height);
+  if (survival == Survival::unconfirmed) {
+    return make_error("answer_unconfirmed",
+                      "block {} precedes a declared loss, and neither a second producer nor the "
+                      "later headers show that it has survived",
+                      height);
   }
   if (on_verified_) on_verified_(proof);
   return {};

@@ -9,6 +9,14 @@
 
 namespace proofledger {
 
+/// What the generations of the last head say about the blocks of a finality proof.
+enum class Survival : uint8_t {
+  confirmed,
+  /// A generation has voided the certificate, and gave the surviving blocks no new ones.
+  unconfirmed,
+  lost,
+};
+
 /// Verifies finality proofs, and the signature of each distinct certificate only once. Not thread-safe.
 class FinalityVerifier {
  public:
@@ -25,14 +33,20 @@ class FinalityVerifier {
   Status verify_receipt(const Receipt& receipt);
   Status verify_registry(const RegistryAnswer& answer);
   /// Also verifies that the block is current. From then on, a proof fails with "block_lost" if that block's generations
-  /// show it to be lost. The verifier must have an EpochHistory.
+  /// show it to be lost, and with "answer_unconfirmed" if they leave that open. The verifier must have an EpochHistory.
   Status verify_head(const Hash& challenge, const HeadAnswer& answer);
 
+  /// Verifies nothing. `proof` must have a header.
+  Survival get_survival(const FinalityProof& proof) const;
+  /// Records that the chain of the last head has these headers.
+  void confirm_headers(std::span<const Hash> header_hashes);
+  bool is_header_confirmed(const Hash& header_hash) const { return confirmed_hashes_.contains(header_hash); }
+  Height get_head_height() const { return head_height_; }
   uint64_t get_signature_check_count() const { return signature_check_count_; }
 
  private:
   Status verify_cached_certificate(const QuorumCertificate& certificate);
-  /// Returns true if the certificate precedes `generation`, and the first header is above its lock.
+  /// Returns true if the certificate precedes `generation`, and finalizes a block above its lock.
   bool is_certificate_void(const FinalityProof& proof, const Generation& generation) const;
 
   const EpochSource* epochs_ = nullptr;
@@ -45,6 +59,7 @@ class FinalityVerifier {
   // Of the last verify_head().
   Height head_height_ = 0;
   std::vector<Generation> generations_;
+  std::set<Hash> confirmed_hashes_;
 };
 
 /// Checks that `record` names the sender and exactly the nonces of `transaction`. It does not compare the hash.

@@ -4,6 +4,7 @@ ATTEMPTS = "src/clients/client/payment_attempts.cpp"
 GUARD = "src/clients/client/chain_guard.cpp"
 CERTIFICATE = "src/light_node/chain/read_certificate.cpp"
 VERIFIER = "src/clients/client/receipt_verification.cpp"
+SURVIVAL = "src/clients/client/survival_checker.cpp"
 PAYER = "src/clients/client/payer.cpp"
 
 
@@ -12,6 +13,7 @@ def list_tests(*names):
 
 
 REPLAY_TESTS = list_tests("HeadVerifierTest.RejectsEveryPartOfAReplay")
+LOST_RECEIPT_TESTS = list_tests("DeclaredLossTest.NewClientTakesNoLostReceipt")
 
 MUTATIONS = [
     disable_condition("head-without-quorum", CERTIFICATE, "heads.size() < compute_read_count(chain.membership)",
@@ -21,10 +23,20 @@ MUTATIONS = [
     disable_condition("head-of-an-ended-epoch", CERTIFICATE, "head.change_height > header.height", REPLAY_TESTS),
     disable_condition("head-without-signatures", CERTIFICATE, "!verify_signed_head(chain, *root, head, entry->second)",
                       REPLAY_TESTS),
-    disable_condition("void-certificate-counts", VERIFIER, "is_certificate_void(proof, generation)",
+    disable_condition("void-certificate-counts", VERIFIER, "survival == Survival::lost",
                       list_tests("HeadVerifierTest.RejectsTheBlocksThatItsGenerationHasLost")),
     Mutation("kept-certificate-above-the-head", VERIFIER, " && height < head_height_", "",
              list_tests("HeadVerifierTest.AcceptsKeptCertificatesOnlyBelowTheHead")),
+    disable_condition("unconfirmed-block-counts", VERIFIER, "survival == Survival::unconfirmed", LOST_RECEIPT_TESTS),
+    Mutation("outcome-without-a-head", SURVIVAL, "has_outcome = true;", "has_outcome = false;", LOST_RECEIPT_TESTS),
+    Mutation("head-outlives-an-outage", SURVIVAL, "  has_head_ = false;", "",
+             list_tests("DeclaredLossTest.ClientThatRanBeforeTheLossTakesNoLostReceipt")),
+    Mutation("any-header-confirms-a-block", SURVIVAL, " && target->second == hash_header(header)", "",
+             LOST_RECEIPT_TESTS),
+    Mutation("producer-confirms-its-own-block", SURVIVAL, "std::erase(others, producer_index);", "",
+             list_tests("DeclaredLossTest.OnlyProducerCannotLinkALostReceipt")),
+    disable_condition("link-without-parent", SURVIVAL,
+                      "proof.headers.front().parent_hash != link->linked_hashes.back()", LOST_RECEIPT_TESTS),
     Mutation("any-claim-confirms-a-refusal", "src/clients/client/submission_tracker.cpp", "if (first_producer ||",
              "if (entry.rejecting_producer || entry.untrusted_receipt_producer ||",
              list_tests("MixedClaimTest.ThirdProducerDecides")),

@@ -1,0 +1,180 @@
+#include "client/survival_checker.hpp"
+
+#include <ranges>
+
+#include "client/response_visitor.hpp"
+
+namespace proofledger {
+namespace {
+
+// For one check.
+constexpr size_t other_producer_count_max = 3;
+constexpr size_t range_count_max = 16;
+
+}  // namespace
+
+SurvivalChecker::SurvivalChecker(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      header_verifier_(dependencies_.epochs),
+      header_queries_(dependencies_.runtime, dependencies_.settings, dependencies_.pool, header_verifier_,
+                      survival_check_first_request_id) {}
+
+void SurvivalChecker::request_head() {
+  if (has_head_ || std::exchange(is_head_requested_, true)) return;
+  HeadQuery query;
+  dependencies_.runtime.random.fill_bytes(query.challenge.bytes);
+  dependencies_.queries.start_query(query, std::nullopt,
+                                    observe_head([this](const Result<Answer>&) { is_head_requested_ = false; }));
+}
+
+AnswerHandler SurvivalChecker::observe_head(AnswerHandler on_answer) {
+  return [this, outage_count = outage_count_, on_answer = std::move(on_answer)](Result<Answer> answer) {
+    has_head_ |= answer && outage_count == outage_count_;
+    on_answer(std::move(answer));
+  };
+}
+
+// A restore closes the connection of every honest producer, and may start a generation that the last head lacks.
+void SurvivalChecker::handle_disconnection(uint32_t producer_index) {
+  queues_.erase(producer_index);
+  header_queries_.handle_disconnection(producer_index);
+  disconnected_producers_.insert(producer_index);
+  if (3 * disconnected_producers_.size() <= dependencies_.pool.get_indexes().size()) return;
+  disconnected_producers_.clear();
+  ++outage_count_;
+  has_head_ = false;
+}
+
+bool SurvivalChecker::needs_head(const ClientResponse& response) const {
+  if (has_head_) return false;
+  // No outcome from before the checkpoint is accepted in any case.
+  const auto& checkpoint = dependencies_.settings.checkpoint;
+  bool has_outcome = false;
+  visit_response_parts<OutcomeProof>(response, [&](const OutcomeProof& proof) {
+    if (!checkpoint || proof.finality.certificate.vote.epoch >= checkpoint->epoch) has_outcome = true;
+  });
+  return has_outcome;
+}
+
+std::map<Height, Hash> SurvivalChecker::list_unconfirmed_headers(const ClientResponse& response) const {
+  std::map<Height, Hash> headers;
+  visit_response_parts<FinalityProof>(response, [&](const FinalityProof& proof) {
+    if (proof.headers.empty() || dependencies_.verifier.get_survival(proof) != Survival::unconfirmed) return;
+    const BlockReference& tip = proof.certificate.vote.justify_tip;
+    headers.emplace(tip.height, tip.header_hash);
+  });
+  return headers;
+}
+
+bool SurvivalChecker::defer_response(uint32_t producer_index, ClientResponse& response, size_t encoded_size) {
+  if (!needs_head(response) && list_unconfirmed_headers(response).empty()) return false;
+  ResponseQueue& queue = queues_[producer_index];
+  const size_t charged_size = encoded_size + sizeof(DeferredResponse);
+  if (queue.encoded_size + charged_size <= deferred_size_max_per_producer) {
+    queue.encoded_size += charged_size;
+    queue.responses.push_back({std::move(response), charged_size});
+  }
+  return true;
+}
+
+Status SurvivalChecker::handle_answer(uint32_t producer_index, QueryResponse response) {
+  return header_queries_.handle_response(producer_index, std::move(response));
+}
+
+void SurvivalChecker::release_responses() {
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    auto& [producer_index, queue] = *entry;
+    while (!queue.responses.empty() && advance_check(producer_index, queue.responses.front())) {
+      DeferredResponse deferred = std::move(queue.responses.front());
+      queue.responses.pop_front();
+      queue.encoded_size -= deferred.encoded_size;
+      dependencies_.on_response(producer_index, std::move(deferred.response));
+    }
+    entry = queue.responses.empty() ? queues_.erase(entry) : std::next(entry);
+  }
+}
+
+bool SurvivalChecker::advance_check(uint32_t producer_index, DeferredResponse& deferred) {
+  if (needs_head(deferred.response)) {
+    request_head();
+    return false;
+  }
+  if (const std::shared_ptr<Check>& check = deferred.check) {
+    const auto count = std::ranges::count_if(check->targets | std::views::values, [&](const Hash& header_hash) {
+      return dependencies_.verifier.is_header_confirmed(header_hash);
+    });
+    const bool is_linking = !check->linked_hashes.empty();
+    const bool is_running =
+        check->pending_query_count != 0 && (is_linking || dependencies_.runtime.scheduler.get_time() < check->deadline);
+    if (is_running && count != std::ssize(check->targets)) return false;
+    if (count == 0) {
+      if (is_linking) return true;
+      deferred.check =
+          std::make_shared<Check>(Check{.targets = check->targets, .linked_hashes = {check->targets.begin()->second}});
+      extend_link(producer_index, deferred.check);
+      return false;
+    }
+  }
+  const std::map<Height, Hash> headers = list_unconfirmed_headers(deferred.response);
+  if (headers.empty()) return true;
+  deferred.check = ask_other_producers(producer_index, headers);
+  return false;
+}
+
+std::shared_ptr<SurvivalChecker::Check> SurvivalChecker::ask_other_producers(uint32_t producer_index,
+                                                                             const std::map<Height, Hash>& headers) {
+  auto check = std::make_shared<Check>();
+  check->deadline = dependencies_.runtime.scheduler.get_time() + dependencies_.settings.attempt_timeout;
+  std::vector<HeaderRangeQuery> ranges;
+  for (const auto& [height, header_hash] : headers) {
+    if (ranges.empty() || height - ranges.back().first_height >= header_range_size_max) {
+      if (ranges.size() == range_count_max) break;
+      ranges.push_back({height});
+    }
+    ranges.back().last_height = height;
+    check->targets.emplace(height, header_hash);
+  }
+  const auto compare_headers = [this, check](const Result<Answer>& answer) {
+    --check->pending_query_count;
+    if (!answer) return;
+    for (const BlockHeader& header : std::get<FinalityProof>(*answer).headers) {
+      const auto target = check->targets.find(header.height);
+      if (target != check->targets.end() && target->second == hash_header(header))
+        dependencies_.verifier.confirm_headers({&target->second, 1});
+    }
+  };
+  std::vector<uint32_t> others = dependencies_.pool.list_candidates(std::bind_front(std::equal_to(), producer_index));
+  std::erase(others, producer_index);
+  for (const uint32_t other : others | std::views::take(other_producer_count_max)) {
+    check->pending_query_count += ranges.size();
+    for (const HeaderRangeQuery& range : ranges) header_queries_.start_query(range, other, compare_headers);
+  }
+  return check;
+}
+
+void SurvivalChecker::extend_link(uint32_t producer_index, const std::shared_ptr<Check>& check) {
+  const Height height = check->targets.begin()->first + check->linked_hashes.size();
+  const Height last_height = std::min(height + header_range_size_max - 1, dependencies_.verifier.get_head_height());
+  if (height > last_height || check->linked_hashes.size() >= linked_header_count_max) return;
+  const auto append_headers = [this, producer_index, weak_check = std::weak_ptr(check)](const Result<Answer>& answer) {
+    const std::shared_ptr<Check> link = weak_check.lock();
+    if (!link) return;
+    --link->pending_query_count;
+    if (!answer) return;
+    const auto& proof = std::get<FinalityProof>(*answer);
+    if (proof.headers.front().parent_hash != link->linked_hashes.back()) return;
+    std::ranges::transform(proof.headers, std::back_inserter(link->linked_hashes), hash_header);
+    const Survival survival = dependencies_.verifier.get_survival(proof);
+    if (survival == Survival::confirmed) dependencies_.verifier.confirm_headers(link->linked_hashes);
+    if (survival == Survival::unconfirmed) extend_link(producer_index, link);
+  };
+  ++check->pending_query_count;
+  header_queries_.start_query(HeaderRangeQuery{height, last_height}, producer_index, append_headers);
+}
+
+void SurvivalChecker::handle_tick() {
+  header_queries_.handle_tick();
+  release_responses();
+}
+
+}  // namespace proofledger
