@@ -65,22 +65,40 @@ class GenerationTest(RestoreTestCase):
         self.assertEqual(int(self.open_wallet("bob")["wallet"]), int(alice["wallet"]) + 1)
         self.assert_wallet_is_unpayable(alice)
 
-    def test_abandoned_opening_in_a_backup_takes_no_lost_address(self):
+    def restore_abandoned_fork(self, holder_names):
+        """Returns Alice's lost wallet. The only stored blocks give its id to Bob, and then pay 3.00 to it."""
         bob = self.open_wallet("bob")
-        self.cluster.transfer(1, bob["address"], "3.00")
+        self.fork_payment = self.cluster.transfer(1, bob["address"], "3.00", receipt=self.get_path("payment.json"))
         self.cluster.stop()
         fork_directory = (self.get_data_directory("producer-0") / "blocks").rename(self.get_path("fork"))
         # This stands for a leader change that abandons the block, so it skips no id.
         self.restore_and_recover(placeholder_count=0)
         alice = self.open_wallet("alice")
+        self.assertEqual(alice["address"], bob["address"])
         self.cluster.stop()
         self.restore_holders()
-        shutil.copytree(fork_directory, self.get_data_directory("producer-0") / "blocks", dirs_exist_ok=True,
-                        ignore=shutil.ignore_patterns("final-certificate"))
-        self.assertEqual(self.recover_cluster()["generation"]["first_retired_wallet_id"], int(alice["wallet"]))
+        for name in holder_names:
+            shutil.copytree(fork_directory, self.get_data_directory(name) / "blocks", dirs_exist_ok=True,
+                            ignore=shutil.ignore_patterns("final-certificate"))
+        return alice
+
+    def test_payment_inside_an_abandoned_fork_credits_no_other_owner(self):
+        alice = self.restore_abandoned_fork(node["name"] for node in self.cluster.list_nodes("producer"))
+        self.assert_error(self.recover_cluster(survey_seconds=5, expected_exit_code=1), "recipient_uncertain")
+        recovery = self.cluster.run_command("cluster", "recover", accept="witnesses_missing,recipient_uncertain")
+        self.assertEqual(recovery["lock_height"], int(self.fork_payment["height"]) - 1)
+        withdrawal = self.cluster.transfer(alice["wallet"], 1, "3.00", key_file=self.get_path("bob.key"),
+                                           expected_exit_code=1)
+        self.assertEqual(withdrawal["outcome"], "insufficient_funds")
+        self.assert_audit_passes(self.cluster)
+
+    def test_abandoned_opening_in_a_backup_takes_no_lost_address(self):
+        alice = self.restore_abandoned_fork(["producer-0"])
+        recovery = self.recover_cluster(receipt=self.get_path("payment.json"))
+        self.assertEqual(recovery["generation"]["first_retired_wallet_id"], int(alice["wallet"]))
         payment = self.cluster.transfer(1, alice["address"], "5.00", expected_exit_code=1)
         self.assertEqual(payment["outcome"], "unknown_recipient")
-        withdrawal = self.cluster.transfer(bob["wallet"], 1, "3.00", key_file=self.get_path("bob.key"))
+        withdrawal = self.cluster.transfer(alice["wallet"], 1, "3.00", key_file=self.get_path("bob.key"))
         self.assertEqual(withdrawal["outcome"], "applied")
         self.assert_audit_passes(self.cluster)
 

@@ -318,6 +318,52 @@ TEST_F(GenerationDraftTest, GenerationRetiresTheAccountsAboveTheFinalStateOfOver
   EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "state_outdated"));
 }
 
+/// The holders' final state has 5,000 accounts. Holder 0 stores an opening, a payment, and one more block.
+class UncertainRecipientTest : public GenerationDraftTest {
+ protected:
+  UncertainRecipientTest() {
+    for (uint32_t index = 0; index < 4; ++index) {
+      get_inventory(index).state_height = lock.height;
+      get_inventory(index).account_count = get_inventory(index).stored_blocks.account_count = 5000;
+    }
+    blocks[0].added_account_count = 1;
+    blocks[1].first_new_target = 5000;
+  }
+
+  const BlockKey opening = store_block(0, lock, 1);
+  const BlockKey tip = store_block(0, store_block(0, opening, 2), 3);
+  std::vector<StoredBlock>& blocks = get_inventory(0).stored_blocks.blocks;
+};
+
+TEST_F(UncertainRecipientTest, KeptChainEndsBeforeAPaymentToARetiredAccount) {
+  EXPECT_EQ(get_start().kept_tip, opening);
+  EXPECT_EQ(get_start().trusted_height, lock.height);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "recipient_uncertain"));
+  EXPECT_EQ(parse_edited_draft([](auto&, auto&) {}), "ok");
+  EXPECT_EQ(parse_edited_draft([](auto& draft, auto&) { ++draft.generation->start.trusted_height; }),
+            "recovery_invalid");
+
+  choices.kept_ordering_id = tip.ordering_id;
+  EXPECT_EQ(get_start().trusted_height, tip.height);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "uncertain_payment_kept"));
+}
+
+TEST_F(UncertainRecipientTest, PaymentToAnIdThatNoEarlierBlockOpenedIsKept) {
+  blocks[1].first_new_target = 5001;
+  blocks[2].added_account_count = 1;
+  EXPECT_EQ(get_start().kept_tip, tip);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+}
+
+TEST_F(UncertainRecipientTest, UnreportedOpeningsAndTargetsCountAsUncertain) {
+  blocks[0].added_account_count = 0;
+  EXPECT_EQ(get_start().kept_tip, tip);
+  for (uint32_t index = 0; index < 4; ++index) --get_inventory(index).state_height;
+  EXPECT_EQ(get_start().kept_tip, opening);
+  ++get_inventory(0).stored_blocks.account_count;
+  EXPECT_EQ(get_start().kept_tip, lock);
+}
+
 TEST_F(GenerationDraftTest, DraftWarnsWhileTheHoldersReplayFinalBlocks) {
   get_inventory(0).finality_certificate = make_certificate(5);
   get_inventory(1).state_height = 5;

@@ -50,11 +50,12 @@ std::vector<std::string> RecoveryOperator::list_warnings(const RecoveryDraft& dr
 }
 
 void RecoveryOperator::recover_if_halted() {
-  const RecoveryDraft draft =
-      create_draft({.accepted_warnings = {"not_halted", "witnesses_missing", "blocks_conflict"}});
+  const RecoveryDraft draft = create_draft(
+      {.accepted_warnings = {"not_halted", "witnesses_missing", "blocks_conflict", "recipient_uncertain"}});
   std::vector<std::string> warnings = list_warnings(draft);
   // Leader changes leave forks on the disks. The checkers fail if the kept one replaces a final block.
   std::erase(warnings, "blocks_conflict");
+  std::erase(warnings, "recipient_uncertain");
   if (std::ranges::count(warnings, "not_halted") != 0) return;
   PROOFLEDGER_CHECK(warnings.empty() || warnings == std::vector<std::string>{"witnesses_missing"},
                     "the recovery has the warnings {}\n{}", fmt::join(warnings, ", "), cluster_.format_status());

@@ -31,6 +31,11 @@ const Submission& Workload::submit_transfer(AccountId sender, AccountId recipien
   return submit(sender, next_nonces_.at(sender)++, Transfer{recipient, amount});
 }
 
+const Submission& Workload::submit_opening(AccountId registrar) {
+  return submit(registrar, next_nonces_.at(registrar)++,
+                OpenAccount{make_test_wallet_key(registrar).get_public_key(), test_currency});
+}
+
 const Submission& Workload::submit_payment(AccountId sender, std::string_view key, const Transfer& transfer) {
   return keyed_load_.submit_attempt(sender, make_test_payment(chain_.chain_id, sender, key), transfer);
 }

@@ -38,6 +38,8 @@ class Workload {
   void set_options(const WorkloadOptions& options);
   /// Submits one transfer with a new nonce.
   const Submission& submit_transfer(AccountId sender, AccountId recipient, Amount amount);
+  /// Submits the opening of an account for the key of `registrar`.
+  const Submission& submit_opening(AccountId registrar);
   /// Submits attempt 0 of `key` for an account in mode `ids`.
   const Submission& submit_payment(AccountId sender, std::string_view key, const Transfer& transfer);
   const Submission& submit_membership_change(MembershipChange change);

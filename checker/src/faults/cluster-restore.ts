@@ -68,7 +68,7 @@ export class ClusterRestorer {
       await Promise.all(
         this.backedUpNames.filter((node) => node.startsWith(role)).map((node) => this.backUpNode(node)),
       );
-    const warningOptions = this.liars.length > 0 ? ["--accept=blocks_conflict"] : [];
+    const warningOptions = [`--accept=recipient_uncertain${this.liars.length > 0 ? ",blocks_conflict" : ""}`];
     // A second restore must also cover the placeholders of the first, and the wallets that were opened after them.
     for (const factor of action === "restore-cluster-twice" ? [1, 4] : [1]) {
       const options = [`--placeholder-count=${factor * PLACEHOLDER_COUNT}`, ...warningOptions];

@@ -50,6 +50,32 @@ lock, so the lower of the two is common.
 `next_cursor` had dropped its generation so that the SDK of 0.2.1 could parse it. It then counted as generation 0, and its last common height was too high after a restore
 of a newer backup. It now keeps the generation. That SDK's streams fail on a restored chain, as they already do at a transaction of format 2.
 
-## What remains
+## Payments inside kept blocks
 
 Kept blocks execute before the start, under their own rules. A fork that a cut-off leader extended after the replacing opening was final can contain a payment to that id.
+The test of the abandoned opening already had one: the fork's owner withdrew 3.00 that had been sent to the other owner's address.
+
+**No rule both keeps every stored final block and excludes that payment.** Let the disks have block O, which opens id X for Bob, and its child P, which pays X, with no certificate.
+In history A both were final, and the payer meant Bob. In history B the leader was cut off after O, a lost block gave X to Alice, and the payer signed P's transaction with her address.
+A transaction names its recipient only by id, so the disks have the same bytes. Keeping P pays the wrong owner in B, and dropping it loses a final block in A.
+The loss is declared, and the retry of a lost payment is safe; the wrong payment is silent, and cannot be undone. So P is dropped, and the signers must accept that. A receipt decides it.
+
+All options but the chosen one were rejected by argument.
+
+| Option | Verdict |
+|---|---|
+| Freeze the retired wallets | Bob can pass the money on inside the kept blocks |
+| Execute P with the retirement | A final payment of history A would get another outcome under the same ordering id, and old blocks replay under their own rules |
+| Leaders order no payment to a wallet before its opening is final | It binds no lying leader and no existing backup, and the leader would have to read every transaction |
+| The opening's receipt exempts its wallet | After a first recovery has made O final, that receipt exists in history B too |
+| Only the draft ends the kept chain | Restored holders give P custody again, and descendants with custody may precede the start |
+| Only the holders end it | The signers would see no warning, and a holder that never executes P could not tell the shorter chain from a leader that drops kept blocks |
+| Report each block's highest recipient | One payment to a mistyped id after any opening would drop all later blocks |
+| **The draft ends the chain, and holders check the executed blocks above `trusted_height`** | Chosen. It costs 8 bytes for each reported block, and 8 in the start. |
+
+A holder reports how many accounts a block can add, and the lowest id above its final state that the block affects. The draft assumes the worst where a report is missing, so it
+is at least as strict as the holders, which see the outcomes.
+
+**Blocks up to the recovery's lock need no check.** A quorum certificate has ordered them. That quorum shares an honest validator with the one that finalizes a conflicting block in a later view,
+and it voted for them first. So their transactions were signed before any conflicting opening was final. A lock proof or a custody certificate has no such bound.
+`spec/generation.pml` has no accounts, so only scenarios test this rule.

@@ -7,6 +7,17 @@ namespace {
 
 constexpr FileFormat generation_format{{'P', 'L', 'G', 'E', 'N', 'E', 'R', 'A'}, 1};
 
+bool affects_accounts_from(const ExecutedBlock& executed, AccountId first_account) {
+  const auto& transactions = executed.block->transactions;
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    if (executed.results.results[index] == ExecutionResult(Outcome::applied) &&
+        find_first_target(transactions[index], first_account) != UINT32_MAX) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 GenerationGuard::GenerationGuard(Dependencies dependencies)
@@ -28,6 +39,7 @@ void GenerationGuard::adopt_start(const StartGeneration& operation) {
       "governance has declared generation {}: blocks above height {} may be lost, and those up to {} are kept", number,
       start.generation.lock_height, start.kept_tip.height);
   operation_ = operation;
+  checked_key_.reset();
   file_.write_value(operation, [this, number] {
     synced_number_ = number;
     context_.request_update();
@@ -73,10 +85,29 @@ Height GenerationGuard::get_kept_height() const {
   return is_pending() && tree_.is_on_chain(get_kept_tip()) ? get_kept_tip().height : 0;
 }
 
+// A quorum certificate orders a block before any conflicting one is final, so the signers of a committed block's
+// transactions knew no other owner of an id. Custody, and so a lock proof, has no such bound.
+std::pair<Height, bool> GenerationGuard::check_retired_accounts() const {
+  const GenerationStart& start = operation_->start;
+  if (start.generation.retired_account_count == 0) return {UINT64_MAX, false};
+  const Pipeline& pipeline = dependencies_.pipeline;
+  Height height = std::max({std::min(start.trusted_height, get_kept_height()), dependencies_.find_committed_height(),
+                            pipeline.get_finalized_height()});
+  if (checked_key_ && tree_.is_on_chain(*checked_key_)) height = std::max(height, checked_key_->height);
+  for (; height < pipeline.get_executed_height(); ++height) {
+    const TailBlock& block = pipeline.get_block(height + 1);
+    if (!tree_.is_on_chain(block.get_key())) break;
+    if (affects_accounts_from(*block.executed, start.generation.first_retired_account)) return {height, true};
+    checked_key_ = block.get_key();
+  }
+  return {height, false};
+}
+
 // Validators that the recovery does not name keep their records, and may be locked on any block that has had custody.
 Height GenerationGuard::find_parent_height_max() const {
-  return std::max(
-      {get_kept_height(), dependencies_.find_locked_height(), dependencies_.custody.get_available_height()});
+  const Height height = std::max(dependencies_.find_locked_height(), dependencies_.custody.get_available_height());
+  const auto [checked_height, is_next_refused] = check_retired_accounts();
+  return std::max(get_kept_height(), is_next_refused ? std::min(height, checked_height) : height);
 }
 
 std::optional<Height> GenerationGuard::find_start_height() const {
@@ -94,6 +125,14 @@ std::optional<Height> GenerationGuard::find_start_height() const {
 
 Height GenerationGuard::find_accepted_height() const {
   if (!is_pending()) return UINT64_MAX;
+  const Height checked_height = check_retired_accounts().first;
+  const std::optional<Height> start_height = find_start_height();
+  return std::min(find_candidate_height(),
+                  start_height && *start_height - 1 <= checked_height ? UINT64_MAX : checked_height);
+}
+
+Height GenerationGuard::find_candidate_height() const {
+  if (!is_pending()) return UINT64_MAX;
   if (get_kept_state() != KeptState::settled) return dependencies_.find_committed_height();
   const Height parent_height_max = find_parent_height_max();
   const std::optional<Height> start_height = find_start_height();
@@ -102,7 +141,7 @@ Height GenerationGuard::find_accepted_height() const {
 
 void GenerationGuard::select_tip() {
   if (get_kept_state() == KeptState::omitted) tree_.select_tip(get_kept_tip());
-  const Height height = find_accepted_height();
+  const Height height = find_candidate_height();
   if (height >= tree_.get_tip().height) return;
   // The start itself is accepted only once it has executed.
   const BlockTree::Entry* entry = tree_.find_entry(tree_.get_key(height + 1));

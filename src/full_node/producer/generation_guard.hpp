@@ -12,7 +12,7 @@ namespace proofledger {
 /// A holder stores the highest start that governance has signed, and sends it to the others. It is *pending* until the
 /// finalized state has that generation. Meanwhile the holder attests only the start's kept blocks, their descendants
 /// that have had custody, and a chain on which the start directly follows those. spec/generation.pml models these
-/// rules.
+/// rules. Above the start's trusted_height, it also attests no such block that affects a retired account.
 class GenerationGuard {
  public:
   struct Dependencies {
@@ -65,6 +65,11 @@ class GenerationGuard {
 
   const BlockKey& get_kept_tip() const { return operation_->start.kept_tip; }
   KeptState get_kept_state() const;
+  /// Returns the height up to which the chain is trusted or committed, or has executed without an effect on a retired
+  /// account. The second value is true if the next block has such an effect.
+  std::pair<Height, bool> check_retired_accounts() const;
+  /// Like find_accepted_height(), but includes the blocks that check_retired_accounts() cannot check yet.
+  Height find_candidate_height() const;
   /// Returns the height of the last block that may precede the start.
   Height find_parent_height_max() const;
   /// Returns the height of the chain's first executed block that starts the pending generation or a later one.
@@ -77,6 +82,8 @@ class GenerationGuard {
   HolderFile<StartGeneration> file_;
   std::optional<StartGeneration> operation_;
   uint64_t synced_number_ = 0;
+  /// Caches the last block that passed check_retired_accounts() for `operation_`.
+  mutable std::optional<BlockKey> checked_key_;
 };
 
 }  // namespace proofledger

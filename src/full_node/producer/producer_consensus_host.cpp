@@ -80,13 +80,15 @@ HolderInventory ProducerNode::collect_inventory(Height final_height) {
   const Height height = pipeline_.get_finalized_height();
   const bool has_tail = pipeline_.get_executed_height() > height;
   const Registry& registry = pipeline_.get_executor().get_finalized_registry();
+  const uint32_t account_count = has_tail ? pipeline_.get_block(height + 1).executed->results.initial_account_count
+                                          : pipeline_.get_executor().get_account_count();
   return {.state_height = height,
-          .account_count = has_tail ? pipeline_.get_block(height + 1).executed->results.initial_account_count
-                                    : pipeline_.get_executor().get_account_count(),
+          .account_count = account_count,
           .finalized_generation = registry.get_generation(),
           .are_openings_suspended = registry.are_openings_suspended(),
           .pending_start = sequencer_.get_generation_guard().find_pending_start(),
-          .stored_blocks = block_scanner_.list_stored_blocks(final_height, replica_feed_.get_importer().is_complete())};
+          .stored_blocks = block_scanner_.list_stored_blocks(final_height, account_count,
+                                                             replica_feed_.get_importer().is_complete())};
 }
 
 FinalBlockImporter::Host ProducerNode::make_import_host() {

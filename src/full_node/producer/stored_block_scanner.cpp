@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "ledger/generation_rules.hpp"
 #include "ledger/unprovable_transactions.hpp"
 #include "ordering/block_tree.hpp"
 
@@ -10,22 +11,32 @@ namespace {
 
 static_assert(stored_block_count_max <= 2 * tail_block_count_max, "BlockTree links no longer chain");
 
-std::optional<StoredBlock> describe_provable_block(const Block& block, const Hash& chain_id) {
+std::optional<StoredBlock> describe_provable_block(const Block& block, uint32_t account_count, const Hash& chain_id) {
   if (!find_unprovable_transactions(block.transactions, chain_id).empty()) return std::nullopt;
   const BlockDescriptor& descriptor = block.descriptor;
-  return StoredBlock{.parent = {descriptor.height - 1, descriptor.parent_ordering_id},
+  StoredBlock stored{.parent = {descriptor.height - 1, descriptor.parent_ordering_id},
                      .link = make_block_link(descriptor),
                      .timestamp_ms = descriptor.timestamp_ms,
                      .transaction_count = descriptor.transaction_count};
+  for (const Transaction& transaction : block.transactions) {
+    if (find_kind<OpenAccount>(transaction.operation) != nullptr) ++stored.added_account_count;
+    stored.first_new_target = std::min(stored.first_new_target, find_first_target(transaction, account_count));
+  }
+  if (const StartGeneration* operation = find_generation_operation(descriptor, block.transactions))
+    stored.added_account_count = operation->start.placeholder_count;
+  return stored;
 }
 
 }  // namespace
 
-StoredBlockList StoredBlockScanner::list_stored_blocks(Height final_height, bool is_store_complete) {
+StoredBlockList StoredBlockScanner::list_stored_blocks(Height final_height, uint32_t account_count,
+                                                       bool is_store_complete) {
   if (!std::exchange(is_scanning_, true)) {
     run_job(
         queue_,
-        [this, final_height, chain_id = context_.chain->chain_id] { return scan_blocks(final_height, chain_id); },
+        [this, final_height, account_count, chain_id = context_.chain->chain_id] {
+          return scan_blocks(final_height, account_count, chain_id);
+        },
         [this, is_store_complete](StoredBlockList result) {
           result_ = std::move(result);
           result_.is_complete &= is_store_complete;
@@ -36,15 +47,16 @@ StoredBlockList StoredBlockScanner::list_stored_blocks(Height final_height, bool
   return std::exchange(result_, {});
 }
 
-StoredBlockList StoredBlockScanner::scan_blocks(Height final_height, const Hash& chain_id) {
+StoredBlockList StoredBlockScanner::scan_blocks(Height final_height, uint32_t account_count, const Hash& chain_id) {
   const std::vector<BlockKey> keys = store_.list_blocks(final_height + 1);
-  StoredBlockList list{.is_complete = keys.size() <= stored_block_count_max};
+  StoredBlockList list{.is_complete = keys.size() <= stored_block_count_max, .account_count = account_count};
   auto previous_blocks = std::exchange(checked_blocks_, {});
   for (const BlockKey& key : keys | std::views::take(stored_block_count_max)) {
-    if (auto node = previous_blocks.extract(key)) {
+    if (auto node = previous_blocks.extract(key);
+        node && (!node.mapped() || node.mapped()->first_new_target >= account_count)) {
       checked_blocks_.insert(std::move(node));
     } else if (const Result<OrderedBlockPtr> block = store_.read_block(key)) {
-      checked_blocks_.emplace(key, describe_provable_block(*(*block)->block, chain_id));
+      checked_blocks_.emplace(key, describe_provable_block(*(*block)->block, account_count, chain_id));
     }
   }
   for (const auto& [key, block] : checked_blocks_) {

@@ -17,11 +17,11 @@ class StoredBlockScanner {
 
   /// Returns the result of the previous call's scan, and starts another. Returns an incomplete list without blocks if
   /// that scan is still running, or if there was none. The list is also incomplete unless both calls have
-  /// `is_store_complete`.
-  StoredBlockList list_stored_blocks(Height final_height, bool is_store_complete);
+  /// `is_store_complete`. `account_count` is that of the finalized state, and never falls.
+  StoredBlockList list_stored_blocks(Height final_height, uint32_t account_count, bool is_store_complete);
 
  private:
-  StoredBlockList scan_blocks(Height final_height, const Hash& chain_id);
+  StoredBlockList scan_blocks(Height final_height, uint32_t account_count, const Hash& chain_id);
 
   const HolderContext& context_;
   const BlockStore& store_;

@@ -36,6 +36,9 @@ struct GenerationStart {
   uint32_t placeholder_count = 0;
   /// The highest stored block that the chain keeps before the generation starts. Execution ignores it.
   BlockKey kept_tip;
+  /// Holders attest no later block before the start that affects a retired account, because its signers may have meant
+  /// the account that a lost block opened with that id. Execution ignores it.
+  Height trusted_height = 0;
 
   bool operator==(const GenerationStart&) const = default;
 };

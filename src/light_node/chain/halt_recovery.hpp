@@ -88,12 +88,18 @@ struct StoredBlock {
   BlockLink link;
   uint64_t timestamp_ms = 0;
   uint32_t transaction_count = 0;
+  /// The block appends at most this many accounts.
+  uint32_t added_account_count = 0;
+  /// The lowest id that its transactions affect, of those from StoredBlockList::account_count on.
+  uint32_t first_new_target = UINT32_MAX;
 };
 
 struct StoredBlockList {
   /// False while the holder reads its blocks, and if it has more than stored_block_count_max.
   bool is_complete = false;
   std::vector<StoredBlock> blocks;
+  /// Of the holder's finalized state when it read the blocks.
+  uint32_t account_count = 0;
 };
 
 /// What a recovery needs from a holder to start a generation.

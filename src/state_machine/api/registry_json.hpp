@@ -35,7 +35,7 @@ inline constexpr size_t first_omitted_json_field<Registry> = 3;
 BOOST_DESCRIBE_STRUCT(RegistryDelta, (), (epoch, sequence, currencies, grants, revocations))
 BOOST_DESCRIBE_STRUCT(ChangeRegistry, (), (delta, signatures))
 BOOST_DESCRIBE_STRUCT(BlockKey, (), (height, ordering_id))
-BOOST_DESCRIBE_STRUCT(GenerationStart, (), (generation, placeholder_count, kept_tip))
+BOOST_DESCRIBE_STRUCT(GenerationStart, (), (generation, placeholder_count, kept_tip, trusted_height))
 BOOST_DESCRIBE_STRUCT(StartGeneration, (), (start, signatures))
 
 }  // namespace proofledger

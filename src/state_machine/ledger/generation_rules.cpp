@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "ledger/effects.hpp"
 #include "ledger/state_hash.hpp"
 
 namespace proofledger {
@@ -42,6 +43,18 @@ void apply_generation_start(Registry& registry, const GenerationStart& start, ui
 void revert_generation_start(Registry& registry) {
   registry.generations.pop_back();
   --registry.sequence;
+}
+
+AccountId find_first_target(const Transaction& transaction, AccountId first_account) {
+  AccountId target = UINT32_MAX;
+  const auto add_account = [&](AccountId account_id) {
+    if (account_id >= first_account && account_id != transaction.sender) target = std::min(target, account_id);
+  };
+  visit_named_accounts(transaction, add_account);
+  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+    for (const RoleAssignment& grant : change->delta.grants) add_account(grant.account_id);
+  }
+  return target;
 }
 
 AccountRecord make_placeholder_record() {

@@ -28,6 +28,10 @@ const GenerationStart* evaluate_generation_start(const BlockDescriptor& descript
 void apply_generation_start(Registry& registry, const GenerationStart& start, uint32_t account_count);
 void revert_generation_start(Registry& registry);
 
+/// Returns the lowest id from `first_account` on, other than the sender's, that `transaction` affects if it applies, or
+/// UINT32_MAX. A sender proves by its key which account it means; any other account is named only by its id.
+AccountId find_first_target(const Transaction& transaction, AccountId first_account);
+
 AccountRecord make_placeholder_record();
 
 /// Returns the root of the tree of `proof` after `placeholder_count` placeholders are appended, in logarithmic time.

@@ -8,45 +8,100 @@
 namespace proofledger {
 namespace {
 
+size_t count_holders(const ChainContext& chain) {
+  return static_cast<size_t>(std::ranges::count(chain.membership.producers, false, &ProducerMember::is_vacant));
+}
+
+/// Returns the highest value of `field` that over a third of the holders reach, so that no liar can raise it, or 0.
+template <typename Value>
+Value find_confirmed_value(const ReportedRecovery& reported, Value HolderInventory::* field) {
+  std::vector<Value> values;
+  for (const auto& [report, signature] : reported.reports) {
+    if (report.node.role == NodeRole::producer) values.push_back(report.state.holder.*field);
+  }
+  std::ranges::sort(values, std::greater());
+  const size_t faulty_count = (count_holders(reported.chain) - 1) / 3;
+  return faulty_count < values.size() ? values[faulty_count] : 0;
+}
+
 struct ReportedBlock {
   BlockKey parent;
   uint64_t timestamp_ms = 0;
   uint32_t transaction_count = 0;
   std::set<NodeId> holders;
+  uint32_t added_account_count = 0;
+  /// The block affects no retired account with a lower id.
+  uint32_t first_target = UINT32_MAX;
   bool has_child = false;
+  /// An upper bound on the retired accounts that exist after the block.
+  uint64_t retired_account_count = 0;
+  /// The block may affect one of them. If it is an abandoned fork, the signers may have meant a lost block's account.
+  bool is_uncertain = false;
 };
 using ReportedBlocks = std::map<BlockKey, ReportedBlock>;
 
-/// Returns the locked block, and its descendants that have an unbroken chain of reported ancestors.
-ReportedBlocks link_stored_blocks(const ReportedRecovery& reported) {
+ReportedBlocks merge_stored_blocks(const ReportedRecovery& reported, uint32_t first_retired_account) {
   ReportedBlocks stored;
   for (const auto& [report, signature] : reported.reports) {
-    for (const auto& [parent, link, timestamp_ms, transaction_count] : report.state.holder.stored_blocks.blocks) {
+    const StoredBlockList& list = report.state.holder.stored_blocks;
+    for (const auto& [parent, link, timestamp_ms, transaction_count, added_count, first_new_target] : list.blocks) {
       ReportedBlock& block = stored[compute_child_key(parent, link)];
       block.parent = parent;
       block.timestamp_ms = std::max(block.timestamp_ms, timestamp_ms);
       block.transaction_count = std::max(block.transaction_count, transaction_count);
+      block.added_account_count = std::max(block.added_account_count, added_count);
+      const bool omits_retired_accounts = list.account_count > first_retired_account && transaction_count != 0;
+      block.first_target = std::min(block.first_target, omits_retired_accounts ? 0 : first_new_target);
       block.holders.insert(report.node);
     }
   }
-  ReportedBlocks linked{{reported.recovery.locked_block.key, {}}};
+  return stored;
+}
+
+/// Returns an upper bound on the accounts from `first_account` on that exist after the locked block.
+uint64_t count_locked_accounts(const ReportedRecovery& reported, const ReportedBlocks& stored, uint32_t first_account) {
+  const Height state_height = find_confirmed_value(reported, &HolderInventory::state_height);
+  uint64_t count =
+      std::max(find_confirmed_value(reported, &HolderInventory::account_count), first_account) - first_account;
+  for (BlockKey key = reported.recovery.locked_block.key; key.height > state_height;) {
+    const auto block = stored.find(key);
+    if (block == stored.end()) return UINT32_MAX - first_account;
+    count += block->second.added_account_count;
+    key = block->second.parent;
+  }
+  return count;
+}
+
+/// Returns the locked block, and its descendants that have an unbroken chain of reported ancestors.
+ReportedBlocks link_stored_blocks(const ReportedRecovery& reported, const Generation& generation) {
+  const uint32_t first_account = generation.first_retired_account;
+  ReportedBlocks stored = merge_stored_blocks(reported, first_account);
+  ReportedBlocks linked{{reported.recovery.locked_block.key,
+                         {.retired_account_count = count_locked_accounts(reported, stored, first_account)}}};
   for (auto& [key, block] : stored) {
     const auto parent = linked.find(block.parent);
     if (parent == linked.end()) continue;
     parent->second.has_child = true;
+    block.retired_account_count = parent->second.retired_account_count + block.added_account_count;
+    block.is_uncertain =
+        generation.retired_account_count != 0 && block.retired_account_count != 0 &&
+        block.first_target < std::min<uint64_t>(first_account + block.retired_account_count, UINT32_MAX);
     linked.emplace(key, std::move(block));
   }
   return linked;
 }
 
-Result<BlockKey> select_kept_tip(const ReportedRecovery& reported, const std::optional<Hash>& kept_ordering_id) {
-  const ReportedBlocks blocks = link_stored_blocks(reported);
+Result<BlockKey> select_kept_tip(const ReportedBlocks& blocks, const std::optional<Hash>& kept_ordering_id) {
   if (!kept_ordering_id) {
     // A fork is abandoned before its replacement is ordered.
     const auto get_priority = [](const auto& entry) {
       return std::tuple(!entry.second.has_child, entry.second.timestamp_ms, entry.first);
     };
-    return std::ranges::max_element(blocks, {}, get_priority)->first;
+    BlockKey tip = std::ranges::max_element(blocks, {}, get_priority)->first;
+    for (BlockKey key = tip; key != blocks.begin()->first; key = blocks.at(key).parent) {
+      if (blocks.at(key).is_uncertain) tip = blocks.at(key).parent;
+    }
+    return tip;
   }
   for (const BlockKey& key : blocks | std::views::keys) {
     if (key.ordering_id == *kept_ordering_id) return key;
@@ -69,22 +124,6 @@ BlockReference find_highest_final_block(const ReportedRecovery& reported) {
     if (const auto& certificate = report.state.holder.finality_certificate) add_certificate(*certificate);
   }
   return highest;
-}
-
-size_t count_holders(const ChainContext& chain) {
-  return static_cast<size_t>(std::ranges::count(chain.membership.producers, false, &ProducerMember::is_vacant));
-}
-
-/// Returns the highest value of `field` that over a third of the holders reach, so that no liar can raise it, or 0.
-template <typename Value>
-Value find_confirmed_value(const ReportedRecovery& reported, Value HolderInventory::* field) {
-  std::vector<Value> values;
-  for (const auto& [report, signature] : reported.reports) {
-    if (report.node.role == NodeRole::producer) values.push_back(report.state.holder.*field);
-  }
-  std::ranges::sort(values, std::greater());
-  const size_t faulty_count = (count_holders(reported.chain) - 1) / 3;
-  return faulty_count < values.size() ? values[faulty_count] : 0;
 }
 
 bool are_openings_suspended(const ReportedRecovery& reported) {
@@ -153,6 +192,7 @@ StoredChain describe_chain(const ReportedBlocks& blocks, const BlockKey& tip, co
   StoredChain chain{.tip = tip, .first_height = tip.height + 1, .holders = blocks.at(tip).holders};
   for (BlockKey key = tip; !shared_keys.contains(key); key = blocks.at(key).parent) {
     chain.first_height = key.height;
+    if (blocks.at(key).is_uncertain) chain.uncertain_height = key.height;
     chain.transaction_count += blocks.at(key).transaction_count;
   }
   return chain;
@@ -209,23 +249,21 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
   const bool has_id_bound = choices.placeholder_count || choices.highest_account_id;
   const bool resumes_openings = has_id_bound && are_openings_suspended(reported);
   if (!is_new_loss && !resumes_openings && pending_starts.empty()) return std::nullopt;
-  const Result<BlockKey> kept_tip = select_kept_tip(reported, choices.kept_ordering_id);
-  PROOFLEDGER_RETURN_IF_ERROR(kept_tip);
   const BlockReference final_block =
       choices.declares_loss ? make_reference(reported.chain.genesis_header) : find_highest_final_block(reported);
   GenerationStart start{.generation = {.number = reported.recovery.view_floor,
                                        .lock_height = final_block.height,
                                        .lock_header_hash = final_block.header_hash,
                                        .suspends_openings = is_new_loss,
-                                       .keeps_certificates = pending_starts.empty() && is_chain_running(reported)},
-                        .kept_tip = *kept_tip};
+                                       .keeps_certificates = pending_starts.empty() && is_chain_running(reported)}};
   Generation& generation = start.generation;
   if (may_keep_abandoned_blocks(reported)) {
     retire_accounts(generation, std::max(find_confirmed_value(reported, &HolderInventory::account_count),
                                          reported.chain.genesis.account_count));
   }
   // This start replaces the pending ones, so it must declare their losses too.
-  for (const auto& [pending, placeholder_count, pending_tip] : pending_starts) {
+  for (const GenerationStart& pending_start : pending_starts) {
+    const Generation& pending = pending_start.generation;
     if (pending.lock_height < generation.lock_height) {
       generation.lock_height = pending.lock_height;
       generation.lock_header_hash = pending.lock_header_hash;
@@ -233,8 +271,15 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
     if (pending.retired_account_count != 0) retire_accounts(generation, pending.first_retired_account);
     generation.suspends_openings |= pending.suspends_openings;
     generation.keeps_certificates |= pending.keeps_certificates;
-    start.placeholder_count = std::max(start.placeholder_count, placeholder_count);
+    start.placeholder_count = std::max(start.placeholder_count, pending_start.placeholder_count);
   }
+  const Result<BlockKey> kept_tip = select_kept_tip(link_stored_blocks(reported, generation), choices.kept_ordering_id);
+  PROOFLEDGER_RETURN_IF_ERROR(kept_tip);
+  start.kept_tip = *kept_tip;
+  // Only choices.kept_ordering_id keeps an uncertain block. Otherwise the holders repeat the check of the reports.
+  start.trusted_height = describe_kept_chain(reported, start).uncertain_height
+                             ? kept_tip->height
+                             : reported.recovery.locked_block.key.height;
   if (has_id_bound) generation.suspends_openings = false;
   start.placeholder_count = choices.placeholder_count.value_or(start.placeholder_count);
   if (choices.highest_account_id) {
@@ -245,14 +290,15 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
   return start;
 }
 
-StoredChain describe_kept_chain(const ReportedRecovery& reported, const BlockKey& kept_tip) {
-  return describe_chain(link_stored_blocks(reported), kept_tip, {reported.recovery.locked_block.key});
+StoredChain describe_kept_chain(const ReportedRecovery& reported, const GenerationStart& start) {
+  return describe_chain(link_stored_blocks(reported, start.generation), start.kept_tip,
+                        {reported.recovery.locked_block.key});
 }
 
-std::vector<StoredChain> list_dropped_chains(const ReportedRecovery& reported, const BlockKey& kept_tip) {
-  const ReportedBlocks blocks = link_stored_blocks(reported);
+std::vector<StoredChain> list_dropped_chains(const ReportedRecovery& reported, const GenerationStart& start) {
+  const ReportedBlocks blocks = link_stored_blocks(reported, start.generation);
   std::set<BlockKey> kept_keys{reported.recovery.locked_block.key};
-  for (BlockKey key = kept_tip; kept_keys.insert(key).second;) key = blocks.at(key).parent;
+  for (BlockKey key = start.kept_tip; kept_keys.insert(key).second;) key = blocks.at(key).parent;
   std::vector<StoredChain> chains;
   for (const auto& [key, block] : blocks) {
     if (block.has_child) continue;

@@ -35,6 +35,8 @@ struct StoredChain {
   uint64_t transaction_count = 0;
   /// The holders that have reported `tip`.
   std::set<NodeId> holders;
+  /// Of its first block that may affect an account which the generation retires.
+  std::optional<Height> uncertain_height;
 };
 
 /// See the members of RecoveryReview.
@@ -51,9 +53,9 @@ bool may_retire_final_accounts(const ReportedRecovery& reported);
 Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRecovery& reported,
                                                                const GenerationChoices& choices);
 
-/// Returns the blocks above the locked one up to `kept_tip`, which derive_generation_start() has returned.
-StoredChain describe_kept_chain(const ReportedRecovery& reported, const BlockKey& kept_tip);
-/// Returns, for each stored tip, its blocks that are not ancestors of `kept_tip`, if they have a transaction.
-std::vector<StoredChain> list_dropped_chains(const ReportedRecovery& reported, const BlockKey& kept_tip);
+/// Returns the blocks above the locked one up to the kept tip of `start`, which derive_generation_start() has returned.
+StoredChain describe_kept_chain(const ReportedRecovery& reported, const GenerationStart& start);
+/// Returns, for each stored tip, its blocks that are not ancestors of the kept tip, if they have a transaction.
+std::vector<StoredChain> list_dropped_chains(const ReportedRecovery& reported, const GenerationStart& start);
 
 }  // namespace proofledger

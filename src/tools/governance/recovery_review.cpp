@@ -69,6 +69,28 @@ std::string format_chain(const StoredChain& chain) {
                      names.empty() ? "the lock" : format_names(names));
 }
 
+/// `truncated` describes the dropped chains that begin with an uncertain child of the kept tip.
+void add_recipient_warnings(const GenerationStart& start, std::span<const std::string> truncated,
+                            RecoveryReview& review) {
+  const auto describe_block = [&](Height height) {
+    return fmt::format(
+        "Block {} has no certificate, and may pay a wallet that a block above the holders' final state opened, from "
+        "id {} on. If those blocks are an abandoned fork, its payer meant another owner.",
+        height, start.generation.first_retired_account);
+  };
+  if (const std::optional<Height> height = review.kept_chain->uncertain_height) {
+    review.warnings.push_back(
+        {"uncertain_payment_kept", describe_block(*height) + " The recovery keeps it because of --keep-block."});
+  }
+  if (truncated.empty()) return;
+  review.warnings.push_back(
+      {"recipient_uncertain",
+       fmt::format(
+           "{} So the recovery drops the chain to {}. To keep it, draft with the --receipt of its newest block, "
+           "or with --keep-block if you know that it was final.",
+           describe_block(start.kept_tip.height + 1), format_names(truncated))});
+}
+
 void add_stored_block_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
   std::vector<std::string> names;
   for (const auto& [report, signature] : draft.reports) {
@@ -89,12 +111,18 @@ void add_stored_block_warnings(const RecoveryDraft& draft, RecoveryReview& revie
                      "which the generation retires for ever, may include final ones. Draft with more --survey-seconds.",
                      draft.generation->start.generation.first_retired_account)});
   }
-  const BlockKey& kept_tip = draft.generation->start.kept_tip;
-  review.kept_chain = describe_kept_chain(draft.get_reported(), kept_tip);
-  review.dropped_chains = list_dropped_chains(draft.get_reported(), kept_tip);
-  if (review.dropped_chains.empty()) return;
+  const GenerationStart& start = draft.generation->start;
+  review.kept_chain = describe_kept_chain(draft.get_reported(), start);
+  review.dropped_chains = list_dropped_chains(draft.get_reported(), start);
   std::vector<std::string> dropped;
-  std::ranges::transform(review.dropped_chains, std::back_inserter(dropped), format_chain);
+  std::vector<std::string> truncated;
+  for (const StoredChain& chain : review.dropped_chains) {
+    const bool is_truncated =
+        chain.first_height == start.kept_tip.height + 1 && chain.uncertain_height == chain.first_height;
+    (is_truncated ? truncated : dropped).push_back(format_chain(chain));
+  }
+  add_recipient_warnings(start, truncated, review);
+  if (dropped.empty()) return;
   review.warnings.push_back(
       {"blocks_conflict",
        fmt::format("No certificate shows which stored blocks were final. The recovery keeps the chain to {}, and drops "

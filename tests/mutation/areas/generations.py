@@ -50,5 +50,11 @@ MUTATIONS = [
     Mutation("one-holder-confirms-accounts", DRAFT, "values[faulty_count]", "values[0]",
              [Test("governance_tests",
                    "GenerationDraftTest.GenerationRetiresTheAccountsAboveTheFinalStateOfOverAThirdOfTheHolders")]),
+    Mutation("draft-keeps-uncertain-payment", DRAFT, "if (blocks.at(key).is_uncertain) tip =", "if (false) tip =",
+             [Test("governance_tests", "UncertainRecipientTest.KeptChainEndsBeforeAPaymentToARetiredAccount")]),
+    Mutation("holder-attests-uncertain-payment", GUARD, "start.generation.retired_account_count == 0",
+             "start.generation.number != 0",
+             [make_scenario("GenerationScenarioTest.CustodyDoesNotKeepAPaymentToARetiredAccount"),
+              make_scenario("GenerationScenarioTest.HoldersRefuseAKeptPaymentToARetiredAccountUnlessItIsTrusted")]),
     disable_condition("generation-shares-its-block", RULES, "descriptor.transaction_count != 1", [VALID_START]),
 ]

@@ -1,4 +1,5 @@
 #include "availability/messages.hpp"
+#include "governance/recovery_review.hpp"
 #include "history/block_store.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
@@ -68,6 +69,24 @@ class GenerationScenarioTest : public LoadedClusterTest {
     EXPECT_EQ(header.transaction_count, 1U);
     EXPECT_EQ(header.outcome_count, 0U);
     EXPECT_GT(waiting_transfer->height, header.height);
+  }
+
+  /// Restores all holders with uncertified blocks that open an account and then pay it. Returns the payment.
+  const Submission& restore_payment_to_new_account() {
+    const auto account_id = static_cast<AccountId>(cluster.get_checker().get_ledger().get_model().get_account_count());
+    cluster.get_workload().submit_opening(0);
+    cluster.run_for(300ms);
+    const Submission& payment = cluster.get_workload().submit_transfer(1, account_id, 1);
+    cluster.run_for(300ms);
+    for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
+    restore_cluster();
+    return payment;
+  }
+
+  Outcome wait_for_outcome(const Submission& submission) {
+    cluster.wait_until("both transfers have a receipt", [&] { return submission.record && waiting_transfer->record; });
+    cluster.finish();
+    return submission.record.value().outcome;
   }
 
   /// Gives `fault_name` to the leader of the first view after the recovery.
@@ -169,6 +188,37 @@ TEST_F(GenerationScenarioTest, CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks)
   ASSERT_TRUE(governance.apply_draft(draft));
   expect_generation(draft);
   EXPECT_TRUE(has_proposed_old_custody);
+}
+
+TEST_F(GenerationScenarioTest, CustodyDoesNotKeepAPaymentToARetiredAccount) {
+  const Submission& payment = restore_payment_to_new_account();
+  const RecoveryDraft draft =
+      governance.create_draft({.accepted_warnings = {"witnesses_missing", "recipient_uncertain"}});
+  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing", "recipient_uncertain"));
+  // This leader extends the stored blocks, as if it had missed the start.
+  install_first_leader(draft, "ignore-generation");
+  ASSERT_TRUE(governance.apply_draft(draft));
+  EXPECT_EQ(wait_for_outcome(payment), Outcome::unknown_recipient);
+}
+
+TEST_F(GenerationScenarioTest, HoldersRefuseAKeptPaymentToARetiredAccountUnlessItIsTrusted) {
+  const Submission& payment = restore_payment_to_new_account();
+  DraftRequest request{.accepted_warnings = {"witnesses_missing", "recipient_uncertain", "uncertain_payment_kept"}};
+  request.generation_choices.kept_ordering_id =
+      review_recovery(governance.create_draft(request), 0).dropped_chains.at(0).tip.ordering_id;
+  // A false report of the block's transactions gives this start.
+  RecoveryDraft deceived = governance.create_draft(request);
+  deceived.generation.value().start.trusted_height = deceived.get_recovery().locked_block.key.height;
+  deceived.generation.value().signatures.clear();
+  deceived.signed_recovery.signatures.clear();
+  for (uint32_t index = 0; index < deceived.chain->membership.governance_threshold; ++index)
+    ASSERT_TRUE(deceived.add_signature(cluster.get_plan().get_governance_key(deceived.chain->membership, index)));
+  ASSERT_TRUE(governance.apply_draft(deceived));
+  cluster.run_for(10s);
+  EXPECT_FALSE(payment.record);
+
+  ASSERT_TRUE(governance.apply_draft(governance.create_draft(request)));
+  EXPECT_EQ(wait_for_outcome(payment), Outcome::applied);
 }
 
 TEST_F(GenerationScenarioTest, LyingLeaderDoesNotPayBeforeTheGeneration) {
