@@ -30,5 +30,36 @@ TEST(PacemakerTest, ArchiveWithoutLiveProducerEntersHigherView) {
   EXPECT_FALSE(pacemaker.get_own_request());
 }
 
+TEST(PacemakerTest, CertifiedViewsThatFailReachEveryCandidateAndTheCentralOnesFirst) {
+  constexpr uint32_t producer_count = 8;
+  const TestChain chain({.producer_count = producer_count});
+  const NodeId self = make_producer_id(7);
+  const SigningKey identity_key = chain.get_signing_key(self);
+  Simulator simulator(1);
+  ConsensusContext context(
+      simulator.add_host(self).start_runtime(),
+      {.chain = {std::shared_ptr<void>(), &chain.get_context()}, .layout = GroupLayout(chain.get_context().membership)},
+      {}, self);
+  Pacemaker pacemaker(context, identity_key);
+  LeaderPreference preference;
+  for (uint32_t index = 0; index < producer_count; ++index)
+    preference.predicted_latencies[index] = 200ms * (1 + index % 4);
+  pacemaker.set_preference(preference);
+
+  std::vector<uint32_t> leader_indexes;
+  View view = 1;
+  while (std::set(leader_indexes.begin(), leader_indexes.end()).size() < producer_count) {
+    ASSERT_LT(leader_indexes.size(), 3 * producer_count);
+    pacemaker.raise_view(view, {});
+    leader_indexes.push_back(context.chain.get_leader(view));
+    simulator.run_for(200ms);
+    for (uint32_t index = 0; index < self.index; ++index) ASSERT_TRUE(pacemaker.handle_status(index, {}));
+    pacemaker.suspect_leader("it is faulty", true);
+    pacemaker.update_view({.is_certified = true, .is_leading = true});
+    view = pacemaker.get_own_request().value().view;
+  }
+  EXPECT_EQ(leader_indexes[1], 4);
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration penalty_min = 5s;
 constexpr Duration penalty_max = 80s;
+/// As fractions of attempt_timeout: the quiet time before check_liveness() polls, and the slack of is_silent().
+constexpr int liveness_interval_divisor = 20;
+constexpr int silence_margin_divisor = 8;
 constexpr int idle_poll_interval_factor = 8;
 /// The smallest sample whose median one lying producer cannot choose.
 constexpr size_t height_report_count_min = 3;
@@ -66,8 +69,12 @@ bool ProducerPool::is_responsive(uint32_t index) const {
 }
 
 bool ProducerPool::is_silent(uint32_t index) const {
-  const auto& start_time = producers_[index].silence_start_time;
-  return start_time && get_time() - *start_time >= settings_.attempt_timeout / 3;
+  const Producer& producer = producers_[index];
+  if (!producer.silence_start_time) return false;
+  const Duration timeout_max = settings_.attempt_timeout / 3 + producer.link.get_base();
+  const Duration timeout =
+      producer.link.find_upper_bound().value_or(timeout_max) + settings_.attempt_timeout / silence_margin_divisor;
+  return get_time() - *producer.silence_start_time >= std::min(timeout, timeout_max);
 }
 
 bool ProducerPool::is_healthy(uint32_t index) const {
@@ -159,12 +166,14 @@ void ProducerPool::set_connected(uint32_t index, bool is_connected) {
 void ProducerPool::record_message(uint32_t index) {
   auto& start_time = producers_[index].silence_start_time;
   if (start_time) start_time = get_time();
+  producers_[index].message_time = get_time();
 }
 
 void ProducerPool::record_poll_answer(uint32_t index, const Answer& answer) {
   Producer& producer = producers_[index];
-  producer.silence_start_time.reset();
-  ++producer.poll_answer_count;
+  if (std::exchange(producer.silence_start_time, std::nullopt))
+    producer.link.add_sample(get_time(), get_time() - producer.poll_time);
+  if (!std::exchange(producer.is_poll_extra, false)) ++producer.poll_answer_count;
   const auto* status = std::get_if<StatusAnswer>(&answer);
   if (status == nullptr) return;
   producer.status = *status;
@@ -173,7 +182,23 @@ void ProducerPool::record_poll_answer(uint32_t index, const Answer& answer) {
 
 void ProducerPool::send_poll(uint32_t index) {
   const bool is_sent = send_request(index, QueryRequest{status_poll_request_id, StatusQuery{}});
-  if (is_sent) producers_[index].silence_start_time = get_time();
+  if (is_sent) producers_[index].silence_start_time = producers_[index].poll_time = get_time();
+}
+
+void ProducerPool::check_liveness(uint32_t index) {
+  Producer& producer = producers_[index];
+  if (!producer.is_connected || producer.silence_start_time ||
+      get_time() - producer.message_time < settings_.attempt_timeout / liveness_interval_divisor)
+    return;
+  producer.is_poll_extra = true;
+  send_poll(index);
+}
+
+Duration ProducerPool::compute_usual_round_trip() const {
+  std::vector<Duration> round_trips;
+  round_trips.reserve(indexes_.size());
+  for (const uint32_t index : indexes_) round_trips.push_back(producers_[index].link.get_base());
+  return select_usual_duration(std::move(round_trips));
 }
 
 void ProducerPool::poll_producers(bool is_idle) {
@@ -189,7 +214,9 @@ void ProducerPool::poll_producers(bool is_idle) {
     loss_detector_.add_sample(last_poll_time_, polled_height_, finalized[(finalized.size() - 1) / 2]);
   }
   last_poll_time_ = now;
+  usual_round_trip_ = compute_usual_round_trip();
   for (uint32_t index = 0; index < producers_.size(); ++index) {
+    producers_[index].is_poll_extra = false;
     if (producers_[index].is_connected && !producers_[index].silence_start_time) send_poll(index);
   }
 }

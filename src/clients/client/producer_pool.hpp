@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/round_trip_estimator.hpp"
 #include "client/loss_detector.hpp"
 #include "client/settings.hpp"
 #include "runtime/runtime.hpp"
@@ -32,8 +33,10 @@ class ProducerPool {
   bool is_connected(uint32_t index) const { return index < producers_.size() && producers_[index].is_confirmed; }
   /// Returns false if the producer has left a status poll unanswered, and sent nothing else, for attempt_timeout.
   bool is_responsive(uint32_t index) const;
-  /// Returns true after a third of that time.
+  /// Returns true after a third of that time, or sooner if the link's recent round trips were much shorter.
   bool is_silent(uint32_t index) const;
+  /// Returns the base round trip within which two-thirds of the producers answer, as of the last poll.
+  Duration get_usual_round_trip() const { return usual_round_trip_; }
   bool has_pending_poll(uint32_t index) const { return producers_[index].silence_start_time.has_value(); }
   /// Returns true if the producer is connected, responsive, ready and not penalized.
   bool is_healthy(uint32_t index) const;
@@ -67,6 +70,9 @@ class ProducerPool {
   void record_poll_answer(uint32_t index, const Answer& answer);
   /// Sends the polls that are due, less often if `is_idle`.
   void poll_producers(bool is_idle);
+  /// Polls a producer from which receipts are awaited if it has sent nothing lately, so that is_silent() decides
+  /// sooner.
+  void check_liveness(uint32_t index);
 
  private:
   struct Producer {
@@ -76,6 +82,11 @@ class ProducerPool {
     std::optional<StatusAnswer> status;
     /// When the unanswered poll was sent, or the last message arrived after it.
     std::optional<TimePoint> silence_start_time;
+    TimePoint poll_time;
+    TimePoint message_time;
+    /// True if only check_liveness() has asked for the unanswered poll.
+    bool is_poll_extra = false;
+    RoundTripEstimator link;
     TimePoint penalty_end_time;
     Duration penalty{};
     size_t poll_answer_count = 0;
@@ -84,6 +95,7 @@ class ProducerPool {
   TimePoint get_time() const { return runtime_.scheduler.get_time(); }
   void connect_replicas();
   void send_poll(uint32_t index);
+  Duration compute_usual_round_trip() const;
   /// Returns the sorted values of `height` that ready, responsive producers reported.
   std::vector<Height> list_heights(Height StatusAnswer::* height) const;
 
@@ -97,6 +109,7 @@ class ProducerPool {
   std::vector<Producer> producers_;
   LossDetector loss_detector_;
   Height polled_height_ = 0;
+  Duration usual_round_trip_{};
   TimePoint last_poll_time_;
   std::optional<TimePoint> first_status_time_;
 };

@@ -11,6 +11,8 @@ constexpr size_t transport_queue_size_max = size_t{1} << 20;
 /// The budget of each producer for attempts that are merely old, with no evidence of a loss: 50 a second, 32 at once.
 constexpr Duration hedge_interval = 20ms;
 constexpr int hedge_burst_count = 32;
+/// The usual round trips that a transfer takes at most: ordering, proving, two vote rounds through relays, and release.
+constexpr int transfer_round_trip_count = 8;
 /// A few submissions leave the preferred failure domain, so that a late domain is seen to be late. They are at least
 /// this far apart, in time and in sequence numbers.
 constexpr Duration reference_interval = 100ms;
@@ -287,7 +289,8 @@ void SubmissionSender::abandon_producer(uint32_t producer_index) {
 
 void SubmissionSender::hedge_old_attempts(uint32_t producer_index, TimePoint now) {
   Link& link = links_[producer_index];
-  const TimePoint cutoff_time = now - settings_.attempt_timeout * 2 / 3;
+  const Duration latency_max = settings_.attempt_timeout / 2 + transfer_round_trip_count * pool_.get_usual_round_trip();
+  const TimePoint cutoff_time = now - std::max(settings_.attempt_timeout * 2 / 3, latency_max);
   link.hedge_budget_time = std::max(link.hedge_budget_time, now - hedge_burst_count * hedge_interval);
   while (link.hedge_budget_time < now && link.attempts.get_front_before(cutoff_time) != nullptr) {
     link.hedge_budget_time += hedge_interval;
@@ -325,6 +328,7 @@ void SubmissionSender::handle_tick() {
   for (uint32_t index = 0; index < links_.size(); ++index) {
     Link& link = links_[index];
     link.congestion.handle_tick(now, pool_.get_poll_answer_count(index));
+    if (!link.attempts.is_empty()) pool_.check_liveness(index);
     if (is_outlier(index, now)) abandon_producer(index);
     detect_losses(index, now);
     hedge_old_attempts(index, now);

@@ -52,8 +52,9 @@ void BlockFetcher::update(Height executed_height, Height accepted_height,
   }
 }
 
-void BlockFetcher::set_round_trip(Duration round_trip) {
-  congestion_delay_ = std::max<Duration>(2 * round_trip - batch_arrival_timeout, 0s);
+void BlockFetcher::set_link_delays(Duration round_trip, Duration queue_delay) {
+  round_trip_ = round_trip;
+  queue_delay_ = queue_delay;
 }
 
 void BlockFetcher::request_repair(const BlockKey& key) {
@@ -80,7 +81,7 @@ bool BlockFetcher::may_store_block(const BlockKey& key) const {
 BlockFetcher::Download& BlockFetcher::start_download(const BlockKey& key) {
   Download& download = downloads_[key];
   const bool is_live = key.height > tree_.get_final_height();
-  download.attempts.next_time = context_.get_time() + (is_live ? batch_arrival_timeout : 0ms);
+  download.attempts.next_time = context_.get_time();
   download.attempts.is_in_transit = is_live;
   const BlockTree::Entry* entry = tree_.find_entry(key);
   if (!repairs_.contains(key) && (key.height <= stored_height_ || (entry != nullptr && entry->is_durable))) {
@@ -148,8 +149,19 @@ void BlockFetcher::store_block(OrderedBlockPtr block) {
   });
 }
 
+Duration BlockFetcher::get_transit_time(const Attempts& attempts) const {
+  if (attempts.count != 0) return std::max<Duration>(2 * round_trip_ - batch_arrival_timeout, 0s);
+  // A batch's direct route is no longer than its manifest's route through the leader, so only queues delay it. It may
+  // never arrive from a suspected lane, and a manifest does not name the lanes.
+  const PeerTable& peers = context_.peers;
+  const bool is_any_lane_suspected = std::ranges::any_of(context_.chain->leader_candidates, [&](uint32_t index) {
+    return peers.is_live(index) && !peers.is_responsive(index);
+  });
+  return std::max(2 * queue_delay_, is_any_lane_suspected ? 0s : batch_arrival_timeout);
+}
+
 std::optional<uint32_t> BlockFetcher::start_attempt(Attempts& attempts, Height height) {
-  const TimePoint deadline = attempts.next_time + (attempts.is_in_transit ? congestion_delay_ : 0s);
+  const TimePoint deadline = attempts.next_time + (attempts.is_in_transit ? get_transit_time(attempts) : 0s);
   if (context_.get_time() < deadline && !sources_.is_overdue(attempts)) return std::nullopt;
   const PeerTable& peers = context_.peers;
   // Every holder is eligible: a claim can be false, and a holder can have a block that is not on its chain.

@@ -31,10 +31,10 @@ class BlockFetcher {
   void update(Height executed_height, Height accepted_height, const std::optional<BlockKey>& missing_manifest);
   /// Sets the holder that is asked when no other claims to have a block.
   void set_leader(uint32_t leader_index) { leader_index_ = leader_index; }
-  /// Sets the round-trip time of Channel::bulk that a faulty minority cannot raise. Timeouts grow with it, because a
-  /// request for data that is queued on congested links would add to the congestion. See
-  /// journal/decisions/ordering/data-path.md.
-  void set_round_trip(Duration round_trip);
+  /// Sets the round trip of Channel::bulk that a faulty minority cannot raise, and the part of it that is queueing.
+  /// Timeouts grow with them, because a request for data that is queued on congested links would add to the congestion.
+  /// See journal/decisions/ordering/data-path.md.
+  void set_link_delays(Duration round_trip, Duration queue_delay);
   /// While throttled, only one block of the chain is fetched at a time.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   /// Returns true if the block is being fetched from other holders, because the local disk lacks an intact copy.
@@ -64,7 +64,7 @@ class BlockFetcher {
  private:
   struct Attempts : SourceSelector::Attempts {
     TimePoint next_time;
-    /// True if the data may be queued on Channel::bulk, so that congestion_delay_ is added to next_time.
+    /// True if the data may be queued on Channel::bulk, so that get_transit_time() is added to next_time.
     bool is_in_transit = false;
   };
   struct Download {
@@ -83,6 +83,7 @@ class BlockFetcher {
   void store_block(OrderedBlockPtr block);
   void request_manifests(const BlockKey& key);
   std::optional<uint32_t> start_attempt(Attempts& attempts, Height height);
+  Duration get_transit_time(const Attempts& attempts) const;
   bool has_data(const BlockKey& key) const;
 
   const HolderContext& context_;
@@ -95,7 +96,8 @@ class BlockFetcher {
   Height stored_height_;
   Height accepted_height_ = 0;
   uint32_t leader_index_;
-  Duration congestion_delay_{};
+  Duration round_trip_{};
+  Duration queue_delay_{};
   bool is_throttled_ = false;
   std::map<BlockKey, Download> downloads_;
   std::set<BlockKey> repairs_;

@@ -85,6 +85,8 @@ struct HolderStatus {
   uint64_t monotonic_time_ms = 0;
   /// By producer index: monotonic_time_ms of the last status from it, or 0. The sender read wall_time_ms after that.
   std::vector<uint64_t> echoed_times_ms;
+  /// By producer index: the sender's base round trip to it, or 0 if unknown. See RoundTripEstimator.
+  std::vector<uint16_t> base_round_trips_ms;
 };
 
 Status validate_holder_status(const HolderStatus& status);

@@ -52,6 +52,11 @@ Duration PeerTable::get_excess_delay(uint32_t index) const {
   return index < delays_ms.size() ? delays_ms[index] * 1ms : 0ms;
 }
 
+Duration PeerTable::get_reported_round_trip(uint32_t reporter_index, uint32_t index) const {
+  const std::vector<uint16_t>& round_trips_ms = get_status(reporter_index).base_round_trips_ms;
+  return index < round_trips_ms.size() ? round_trips_ms[index] * 1ms : 0ms;
+}
+
 bool PeerTable::send(uint32_t index, Channel channel, SharedBytes message) const {
   return is_connected(index) && runtime_.transport.send(make_producer_id(index), channel, std::move(message));
 }

@@ -55,6 +55,10 @@ class PeerTable {
   bool has_current_state(uint32_t index) const { return get_status(index).history.state != HistoryState::catching_up; }
   /// Returns how much slower than its peers this holder found another one at its last status.
   Duration get_excess_delay(uint32_t index) const;
+  /// Returns the round trip without queues to holder `index`, as of this holder's last status.
+  Duration get_base_round_trip(uint32_t index) const { return get_reported_round_trip(self_index_, index); }
+  /// Returns the same as holder `reporter_index` claims it.
+  Duration get_reported_round_trip(uint32_t reporter_index, uint32_t index) const;
   const HolderStatus& get_status(uint32_t index) const { return peers_[index].status; }
 
   bool send(uint32_t index, Channel channel, SharedBytes message) const;

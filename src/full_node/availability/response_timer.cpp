@@ -17,6 +17,11 @@ void ResponseTimer::start_number(uint64_t number, TimePoint now) {
   if (starts_.size() > start_count_max) starts_.pop_front();
 }
 
+std::optional<TimePoint> ResponseTimer::find_start_time(uint64_t number) const {
+  const auto start = std::ranges::lower_bound(starts_, number, {}, &Start::number);
+  return start != starts_.end() && start->number == number ? std::optional(start->time) : std::nullopt;
+}
+
 void ResponseTimer::record_response(uint32_t producer_index, uint64_t number, TimePoint now) {
   ProducerState& producer = producers_[producer_index];
   const Duration latency = get_wait(producer, now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/time.hpp"
@@ -14,6 +15,8 @@ class ResponseTimer {
 
   /// Starts the time of the numbers up to `number`.
   void start_number(uint64_t number, TimePoint now);
+  /// Returns the time at which exactly `number` was started, if it is recent.
+  std::optional<TimePoint> find_start_time(uint64_t number) const;
   /// Records that a producer has reached all numbers up to `number`.
   void record_response(uint32_t producer_index, uint64_t number, TimePoint now);
   /// Discards a producer's latency, and counts no time before `now` against it.

@@ -97,8 +97,22 @@ LeaderPreference DegradationMonitor::compute_preference() const {
     // The lower limit keeps the lead from a producer whose delay has the same cause, but has grown less so far.
     if (delay > common_delay + leader_delay_max_ / 4) preference.skipped_indexes.push_back(index);
     if (delay > common_delay + leader_delay_max_) preference.slow_indexes.push_back(index);
+    if (context_.peers.is_serving(index) && context_.peers.has_current_state(index))
+      preference.predicted_latencies[index] = predict_latency(index);
   }
   return preference;
+}
+
+Duration DegradationMonitor::predict_latency(uint32_t leader_index) const {
+  const std::vector<uint32_t>& candidates = context_.chain->leader_candidates;
+  std::vector<Duration> round_trips{0s};
+  for (const uint32_t index : candidates) {
+    if (index != leader_index && context_.peers.is_live(index))
+      round_trips.push_back(context_.peers.get_reported_round_trip(index, leader_index));
+  }
+  std::ranges::sort(round_trips);
+  const size_t quorum_count = std::min(candidates.size() - (candidates.size() - 1) / 3, round_trips.size());
+  return 2 * round_trips[quorum_count - 1] + round_trips[round_trips.size() / 2];
 }
 
 }  // namespace proofledger

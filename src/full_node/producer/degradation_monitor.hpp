@@ -18,7 +18,7 @@ class DegradationMonitor {
   /// Returns true while other producers would serve this one's clients and leases much sooner.
   bool is_degraded() const { return is_degraded_; }
   Duration get_average_delay() const { return producers_[context_.self_index].average_delay; }
-  /// It names under a third of the candidates.
+  /// It names under a third of the candidates as skipped or slow.
   const LeaderPreference& get_preference() const { return preference_; }
 
  private:
@@ -30,6 +30,9 @@ class DegradationMonitor {
 
   Duration compute_median_delay(uint32_t producer_index) const;
   LeaderPreference compute_preference() const;
+  /// Returns the part of a transfer's latency that depends on where the leader is: two rounds among a quorum, and the
+  /// median trip to the leader and back. Only the others' reports count, and only through order statistics.
+  Duration predict_latency(uint32_t leader_index) const;
   /// Returns true if the silent holders could finalize blocks, and the others cannot. One that closes its link has
   /// stopped, and so serves no client either.
   bool is_isolated() const;

@@ -168,6 +168,7 @@ void ProducerNode::monitor_degradation() {
   for (const uint32_t index : sequencer_.list_withholders()) {
     if (std::ranges::count(preference.skipped_indexes, index) == 0) preference.skipped_indexes.push_back(index);
   }
+  preference.round_trip = sequencer_.get_delay_meter().get_usual_base_round_trip();
   consensus_->set_leader_preference(std::move(preference));
 }
 

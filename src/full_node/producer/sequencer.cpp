@@ -200,7 +200,7 @@ void Sequencer::update_tip() {
 
 void Sequencer::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
-  fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
+  fetcher_.set_link_delays(delay_meter_.get_usual_round_trip(), delay_meter_.get_usual_queue_delay());
   const std::optional<Height> timely_height = find_timely_height();
   fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
                   missing_manifest_ ? missing_manifest_ : generation_guard_.find_missing_manifest());
@@ -219,7 +219,7 @@ std::optional<std::string_view> Sequencer::find_leader_stall(std::optional<Heigh
 void Sequencer::broadcast_status(HolderStatus status) {
   status.epoch = holder_context_.get_epoch();
   clock_.add_clock_reading(status);
-  status.excess_delays_ms = delay_meter_.measure_excess_delays();
+  delay_meter_.add_measurements(status);
   status.view = view_ ? view_->view : 0;
   status.durable_height = tree_.get_durable_height();
   if (is_leading()) status.head = tree_.get_tip();

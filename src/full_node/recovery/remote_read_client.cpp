@@ -91,7 +91,8 @@ void RemoteReadClient::update() {
   std::vector<uint64_t> expired_ids;
   for (auto& [request_id, request] : requests_) {
     const Duration age = context_.holder.get_time() - request.attempts.request_time;
-    if (age < failover_timeout && !sources_.is_overdue(request.attempts)) continue;
+    const Duration round_trip = context_.holder.peers.get_base_round_trip(request.attempts.holder_index);
+    if (age < failover_timeout + round_trip && !sources_.is_overdue(request.attempts)) continue;
     if (!send_request(request_id, request) && age >= last_request_timeout) expired_ids.push_back(request_id);
   }
   for (const uint64_t request_id : expired_ids) finish_request(request_id);

@@ -137,7 +137,7 @@ void ReplicaNode::update() {
 
 void ReplicaNode::handle_tick() {
   peers_.update_silence(tick_interval);
-  replica_.get_fetcher().set_round_trip(links_.get_median_round_trip());
+  replica_.get_fetcher().set_link_delays(links_.get_median_round_trip(), links_.get_median_round_trip());
   chains_.compare_chains();
   fork_guard_.update();
   forwarder_.update();

@@ -22,6 +22,17 @@ constexpr int relay_delay_count = 3;
 /// After a halt, the progress timeout keeps at least this many times the duration of the first finalizing round.
 constexpr int timeout_round_count = 4;
 
+/// The first view certificate waits for the validators' handshakes, their restart challenges, the Join and its
+/// repetition with late challenges. Each can take two round trips between sites.
+constexpr int progress_round_trip_count = 8;
+
+/// Predicted latencies that differ by at most this much plus an eighth count as equal.
+constexpr Duration latency_margin = 30ms;
+constexpr int latency_margin_divisor = 8;
+/// A working leader is replaced once it has been remote by two margins for this long.
+constexpr Duration remote_duration_max = 10s;
+constexpr Duration stable_view_duration = 10min;
+
 }  // namespace
 
 int AdaptiveTimeout::get_exponent(TimePoint now) const {
@@ -110,6 +121,8 @@ void Pacemaker::return_to_view(View view) {
 }
 
 void Pacemaker::set_view(View view, std::vector<ViewRequest> view_requests) {
+  if (view != 0) recent_leaders_.insert(context_.chain.get_leader(view));
+  remote_start_time_.reset();
   view_ = view;
   view_time_ = context_.get_time();
   is_view_certified_ = false;
@@ -151,6 +164,31 @@ bool Pacemaker::is_preferred(uint32_t producer_index) const {
   return can_lead(producer_index) && std::ranges::count(preference_.skipped_indexes, producer_index) == 0;
 }
 
+bool Pacemaker::is_remote(uint32_t producer_index, int margin_count) const {
+  const auto own = preference_.predicted_latencies.find(producer_index);
+  if (own == preference_.predicted_latencies.end()) return false;
+  return std::ranges::any_of(preference_.predicted_latencies, [&](const auto& other) {
+    const auto& [index, latency] = other;
+    return own->second > latency + margin_count * (latency_margin + latency / latency_margin_divisor) &&
+           index < peers_.size() && !recent_leaders_.contains(index) && is_preferred(index);
+  });
+}
+
+bool Pacemaker::is_central(uint32_t producer_index) const {
+  return is_preferred(producer_index) && !(is_view_certified_ && is_remote(producer_index, 1));
+}
+
+bool Pacemaker::update_remoteness() {
+  const TimePoint now = context_.get_time();
+  if (has_view_finality_ && now >= view_time_ + stable_view_duration) recent_leaders_.clear();
+  if (!has_view_finality_ || !is_remote(context_.chain.get_leader(view_), 2)) {
+    remote_start_time_.reset();
+  } else if (!remote_start_time_) {
+    remote_start_time_ = now;
+  }
+  return remote_start_time_ && now >= *remote_start_time_ + remote_duration_max;
+}
+
 bool Pacemaker::can_lead(uint32_t producer_index) const {
   const bool is_self = producer_index == context_.self.index;
   return is_live(producer_index) && !(is_self ? is_draining_ : peers_[producer_index].status.is_draining);
@@ -180,7 +218,10 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
     if (now >= reported_reason_start_ + backoff) return Suspicion{reported_reason_, &progress_timeout_};
   }
 
-  const Duration timeout = progress_timeout_.get_duration(now) + relay_delay_count * context_.estimate_relay_delay();
+  const Duration timeout_min =
+      context_.settings.progress_timeout / 2 + progress_round_trip_count * preference_.round_trip;
+  const Duration timeout =
+      std::max(progress_timeout_.get_duration(now), timeout_min) + relay_delay_count * context_.estimate_relay_delay();
   if (!progress.is_certified && now >= view_time_ + context_.settings.mass_restart_timeout + timeout) {
     return Suspicion{"the view has no certificate", &progress_timeout_};
   }
@@ -191,11 +232,12 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
       !replacement_interval_.is_running(now) && is_preferred(context_.chain.get_leader(find_next_live_view()))) {
     return Suspicion{"the leader is slower than its peers", &replacement_interval_};
   }
+  if (update_remoteness()) return Suspicion{"another candidate is more central than the leader"};
   return std::nullopt;
 }
 
 View Pacemaker::find_next_live_view() const {
-  for (const auto is_eligible : {&Pacemaker::is_preferred, &Pacemaker::can_lead}) {
+  for (const auto is_eligible : {&Pacemaker::is_central, &Pacemaker::can_lead}) {
     for (View step = 1; step <= context_.chain.leader_candidates.size(); ++step) {
       if ((this->*is_eligible)(context_.chain.get_leader(view_ + step))) return view_ + step;
     }

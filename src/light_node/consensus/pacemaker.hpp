@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "consensus/consensus_context.hpp"
 #include "consensus/leader_preference.hpp"
@@ -32,7 +33,8 @@ class AdaptiveTimeout {
 /// Agrees with the other producers on the view to be in. It needs no validator, and decides nothing about safety.
 ///
 /// The view is the highest one that is certified, or that f + 1 leader candidates request. A candidate requests the
-/// next view with a live leader for as long as it suspects the current leader.
+/// next view with a live leader for as long as it suspects the current leader. After a certified view it prefers a
+/// central leader; see journal/decisions/consensus/central-leader.md.
 class Pacemaker {
  public:
   /// What the producer sees of the current view.
@@ -94,6 +96,13 @@ class Pacemaker {
   bool can_lead(uint32_t producer_index) const;
   /// Returns true if the producer can lead and is not skipped.
   bool is_preferred(uint32_t producer_index) const;
+  /// Returns true if the producer's predicted latency is over `margin_count` margins above that of a preferred
+  /// candidate that is not in recent_leaders_.
+  bool is_remote(uint32_t producer_index, int margin_count) const;
+  /// Returns true if the producer is preferred and, unless the view is uncertified, not remote.
+  bool is_central(uint32_t producer_index) const;
+  /// Returns true if the leader has been remote for remote_duration_max.
+  bool update_remoteness();
   std::optional<Suspicion> find_suspicion(const Progress& progress);
   View find_next_live_view() const;
   bool may_skip_rotations() const;
@@ -121,6 +130,10 @@ class Pacemaker {
   /// The shortest interval between two replacements of a slow leader. It grows if leading is what makes them slow.
   AdaptiveTimeout replacement_interval_{2s};
   LeaderPreference preference_;
+  /// The leaders of the views since the last one that lasted for stable_view_duration. None of them makes another
+  /// candidate remote, so failing views reach every candidate however central the faulty ones are.
+  std::set<uint32_t> recent_leaders_;
+  std::optional<TimePoint> remote_start_time_;
   View view_ = 0;
   TimePoint view_time_;
   std::vector<ViewRequest> view_requests_;

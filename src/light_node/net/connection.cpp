@@ -1,5 +1,7 @@
 #include "net/connection.hpp"
 
+#include <netinet/tcp.h>
+
 namespace proofledger {
 namespace {
 
@@ -15,6 +17,14 @@ constexpr unsigned handshake_timeout_ticks = 6;
 constexpr unsigned read_timeout_ticks = 5;
 constexpr unsigned write_timeout_ticks = 30;
 constexpr unsigned close_timeout_ticks = 2;
+
+/// CUBIC takes every lost packet for congestion, and so cannot carry a lane between continents. The socket keeps the
+/// default if the kernel does not permit BBR. Buffer sizes are left to the kernel, because setting one ends its
+/// auto-tuning and is capped lower. See journal/decisions/faults/link-estimates.md.
+void select_bbr(TcpSocket& socket) {
+  constexpr std::string_view name = "bbr";
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+}
 
 }  // namespace
 
@@ -78,6 +88,7 @@ void Connection::start_stream(TcpSocket socket) {
   LinkEmulator& emulator = environment_.link_emulator;
   const Duration site_round_trip =
       dialled_peer_ ? emulator.get_site_round_trip(*environment_.membership.get_chain(), *dialled_peer_) : 0s;
+  select_bbr(socket);
   stream_ = emulator.create_stream(loop_, std::move(socket), site_round_trip);
   if (dialled_peer_) stream_->set_peer_role(dialled_peer_->role);
   const bool is_anonymous =

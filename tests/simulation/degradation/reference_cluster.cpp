@@ -3,6 +3,7 @@
 #include "consensus/messages.hpp"
 #include "faults/forwarding_transport.hpp"
 #include "faults/triggered_fault.hpp"
+#include "simulation/host_throttling.hpp"
 
 namespace proofledger {
 namespace {
@@ -113,9 +114,7 @@ void ReferenceCluster::trigger_fault(SimulatedHost& host) {
 }
 
 void ReferenceCluster::throttle_host(SimulatedHost& host, Duration pause_duration, Duration period) {
-  host.pause();
-  get_simulator().schedule(pause_duration, [&host] { host.resume(); });
-  get_simulator().schedule(period, [=, this, &host] { throttle_host(host, pause_duration, period); });
+  pause_periodically(get_simulator(), host, pause_duration, period);
 }
 
 void ReferenceCluster::partition_gradually(const HostList& side, Duration duration) {

@@ -7,7 +7,9 @@
 #include <CLI/Formatter.hpp>
 
 #include "node/config_table.hpp"
+#include "simulation/degradation/link_bottleneck.hpp"
 #include "simulation/deployment_benchmark.hpp"
+#include "simulation/host_throttling.hpp"
 
 namespace proofledger {
 namespace {
@@ -18,7 +20,7 @@ struct FaultOptions {
   std::optional<uint32_t> site;
 };
 
-void inject_fault(const FaultOptions& fault, DeploymentBenchmark& benchmark) {
+void inject_fault(const FaultOptions& fault, DeploymentBenchmark& benchmark, LinkBottleneck& bottleneck) {
   SimulatedHost& leader = benchmark.get_leader().host;
   const HostList servers = benchmark.list_site_servers(fault.site.value_or(leader.settings.site));
   if (fault.name == "kill-leader") leader.crash();
@@ -26,8 +28,17 @@ void inject_fault(const FaultOptions& fault, DeploymentBenchmark& benchmark) {
   for (ClusterMember& member : benchmark.get_members()) {
     if (fault.name == "kill-aggregators" && member.get_id().role == NodeRole::aggregator) member.host.lose_power();
   }
-  if (fault.name != "kill-site") return;
-  for (SimulatedHost* host : servers) host->lose_power();
+  if (fault.name == "pause-leader") leader.pause();
+  for (SimulatedHost* host : servers) {
+    if (fault.name == "kill-site") host->lose_power();
+    if (fault.name == "pause-site") host->pause();
+    if (host->get_id().role != NodeRole::producer) continue;
+    if (fault.name == "throttle-site") pause_periodically(benchmark.get_simulator(), *host, 90ms, 100ms);
+    if (fault.name == "limit-site-links") {
+      bottleneck.limit_uplink(*host, 50);
+      bottleneck.limit_downlink(*host, 50);
+    }
+  }
 }
 
 Status assign_setting(const std::string& assignment, DeploymentBenchmarkOptions& options) {
@@ -117,7 +128,8 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--proof-profile", profile_name, "Proof profile");
   app.add_option("--set", assignments, "A setting of the nodes or of the proof profile")->type_name("TABLE.KEY=VALUE");
   app.add_option("--fault", fault.name, "Fault after a quarter of the measured interval")
-      ->check(CLI::IsMember({"none", "kill-leader", "kill-site", "isolate-site", "kill-aggregators"}));
+      ->check(CLI::IsMember({"none", "kill-leader", "pause-leader", "kill-site", "pause-site", "isolate-site",
+                             "throttle-site", "limit-site-links", "kill-aggregators"}));
   app.add_option("--fault-site", fault.site, "Site whose producers and provers fail (default: the leader's)")
       ->check(CLI::Range(0U, site_count - 1));
   try {
@@ -134,7 +146,8 @@ int run_program(int argc, const char* const* argv) {
   }
   DeploymentBenchmark benchmark(options);
   fmt::print("the leader is in site {}\n", benchmark.get_leader().host.settings.site);
-  print_report(benchmark.run([&] { inject_fault(fault, benchmark); }));
+  LinkBottleneck bottleneck(benchmark.get_simulator());
+  print_report(benchmark.run([&] { inject_fault(fault, benchmark, bottleneck); }));
   return 0;
 }
 
