@@ -58,6 +58,9 @@ DeploymentBenchmark::DeploymentBenchmark(const DeploymentBenchmarkOptions& optio
   });
   for (ClusterMember& member : get_members()) member.host.settings.charges_signatures = is_overlay_node(member.host);
   get_network().add_observer(std::bind_front(&DeploymentBenchmark::record_message, this));
+  for (const SimulatedHost* host : find_fault(options.fault.name) ? list_victims() : HostList()) {
+    if (host->get_id().role == NodeRole::producer) install_behavior(*this, host->get_id().index, options.fault.name);
+  }
   wait_until_ready();
   stop_offline_validators();
 }
@@ -75,10 +78,16 @@ void DeploymentBenchmark::stop_offline_validators() {
   }
 }
 
-HostList DeploymentBenchmark::list_site_servers(uint32_t site) {
+HostList DeploymentBenchmark::list_victims() {
+  const DeploymentFault& fault = options_.fault;
+  if (fault.name.empty()) return {};
+  if (fault.scope == FaultScope::producer) return {&get_member(make_producer_id(fault.site)).host};
   HostList hosts;
   for (ClusterMember& member : get_members()) {
-    if (member.get_id().role != NodeRole::validator && member.host.settings.site == site) hosts.push_back(&member.host);
+    const NodeRole role = member.get_id().role;
+    if (fault.scope == FaultScope::site ? role != NodeRole::validator && member.host.settings.site == fault.site
+                                        : role == NodeRole::aggregator)
+      hosts.push_back(&member.host);
   }
   return hosts;
 }
@@ -89,6 +98,7 @@ DeploymentBenchmarkReport DeploymentBenchmark::run(const Callback& inject_fault)
   for (int64_t index = 0; index < transaction_count; ++index)
     load_.schedule_transfer(load_duration * index / transaction_count);
   const View initial_view = get_view();
+  LinkBottleneck bottleneck(get_simulator());
   run_for(options_.warm_up_duration);
 
   const TimePoint start_time = get_simulator().get_time();
@@ -96,6 +106,8 @@ DeploymentBenchmarkReport DeploymentBenchmark::run(const Callback& inject_fault)
   std::ranges::fill(traffic_totals_, TrafficTotal());
   std::ranges::fill(validator_traffic_totals_, TrafficTotal());
   run_for(options_.duration / 4);
+  get_leader().host.get_logger().info("simulator: the fault begins");
+  inject_server_fault(options_.fault.name, list_victims(), *this, bottleneck);
   inject_fault();
   run_for(options_.duration * 3 / 4);
   DeploymentBenchmarkReport report;
@@ -181,6 +193,10 @@ void DeploymentBenchmark::add_client_figures(TimePoint start_time, DeploymentBen
     if (transfer.submit_time < start_time) continue;
     const Duration latency = latencies.emplace_back(receipt_time - transfer.submit_time);
     site_latencies.at(transfer.site).push_back(latency);
+    const auto interval_index = static_cast<size_t>((transfer.submit_time - start_time) / 100ms);
+    report.latency_maxima.resize(std::max(report.latency_maxima.size(), interval_index + 1));
+    Duration& maximum = report.latency_maxima[interval_index].at(transfer.site);
+    maximum = std::max(maximum, latency);
     window_latencies[(transfer.submit_time - start_time) / window_duration].push_back(latency);
   }
   report.latency = summarize_latencies(std::move(latencies));

@@ -4,9 +4,19 @@
 // provers in four sites, validators on home links, and the shipped client in each site.
 
 #include "simulation/client_load.hpp"
-#include "simulation/simulated_cluster.hpp"
+#include "simulation/server_faults.hpp"
 
 namespace proofledger {
+
+enum class FaultScope : uint8_t { producer, site, aggregators };
+
+struct DeploymentFault {
+  /// One of list_server_fault_names(), a behavior of producers, or empty for no fault.
+  std::string name;
+  FaultScope scope = FaultScope::site;
+  /// The site whose first producer or whose servers fail. The first leader is the first producer of site 0.
+  uint32_t site = 0;
+};
 
 /// Rates and counts of transfers are those of the full-size deployment.
 struct DeploymentBenchmarkOptions {
@@ -27,6 +37,8 @@ struct DeploymentBenchmarkOptions {
   Duration duration = 20s;
   ProofProfile proof_profile = find_proof_profile("reference").value();
   NodeSettings settings{.prover = {.thread_count = 8}};
+  /// It begins after a quarter of the measured interval.
+  DeploymentFault fault;
 };
 
 struct LatencySummary {
@@ -53,6 +65,8 @@ struct DeploymentBenchmarkReport {
   std::array<LatencySummary, site_count> site_latencies;
   /// The highest p99 among consecutive windows of 10 s of submissions.
   Duration worst_window_p99{};
+  /// By the 100 ms of the measured interval in which transfers were submitted, and by the client's site.
+  std::vector<std::array<Duration, site_count>> latency_maxima;
   /// Receipts in the measured interval.
   double finalized_per_second = 0;
   /// These three cover the whole run. Refusals are by their reason's name.
@@ -71,11 +85,9 @@ class DeploymentBenchmark : public SimulatedCluster {
   /// Returns when every node is ready.
   explicit DeploymentBenchmark(const DeploymentBenchmarkOptions& options);
 
-  /// Runs the load once, and calls `inject_fault` after a quarter of the measured interval. Throws CheckFailure unless
+  /// Runs the load once, and calls `inject_fault` when the fault of the options begins. Throws CheckFailure unless
   /// every transfer gets its receipt.
   DeploymentBenchmarkReport run(const Callback& inject_fault = [] {});
-  /// Returns the hosts of the producers, provers and aggregators in `site`.
-  HostList list_site_servers(uint32_t site);
 
  private:
   struct StageTotal {
@@ -89,6 +101,7 @@ class DeploymentBenchmark : public SimulatedCluster {
     uint64_t received_size = 0;
   };
 
+  HostList list_victims();
   void stop_offline_validators();
   void record_message(const SentMessage& message);
   StageTotals read_stage_totals();

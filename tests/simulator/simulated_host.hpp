@@ -33,6 +33,8 @@ struct HostSettings {
   /// These two take effect through WideAreaSettings. A host in a data centre has no home_round_trip.
   uint32_t site = 0;
   Duration home_round_trip{};
+  /// The share of TCP segments that are lost between this host and other sites.
+  double site_loss_probability = 0;
   /// If set, a process that starts later uses the returned transport, which wraps that of the given runtime.
   std::function<std::unique_ptr<Transport>(Runtime&)> decorate_transport;
   /// A dial of a producer reaches the replica with its index instead.

@@ -34,6 +34,7 @@ WideAreaNetwork::Transit WideAreaNetwork::transmit_message(const SimulatedHost& 
   if (sender.settings.site != receiver.settings.site) {
     cross_link(site_idle_times_.at(sender.settings.site).at(receiver.settings.site), settings.site_bits_per_second,
                settings.site_loss_probability);
+    delivery_probability *= (1 - sender.settings.site_loss_probability) * (1 - receiver.settings.site_loss_probability);
   }
   if (get_home_round_trip(receiver) > 0s)
     cross_link(downlink_idle_times_[&receiver], home_downlink_bits_per_second, settings.home_loss_probability);

@@ -1,16 +1,13 @@
 #include "simulation/degradation/reference_cluster.hpp"
 
 #include "consensus/messages.hpp"
-#include "faults/forwarding_transport.hpp"
-#include "faults/triggered_fault.hpp"
-#include "simulation/host_throttling.hpp"
+#include "simulation/server_faults.hpp"
 
 namespace proofledger {
 namespace {
 
 /// Above the 40 to 120 ms of home links, so that a vote round takes about 230 ms, as with 4,000 validators.
 constexpr DurationRange home_round_trip{90ms, 120ms};
-constexpr const char* trigger_directory = "/fault-trigger";
 
 ClusterOptions make_options(const LoadScale& scale) {
   const char* seed = std::getenv("PROOFLEDGER_SIMULATOR_SEED");  // NOLINT(concurrency-mt-unsafe): never modified.
@@ -65,15 +62,8 @@ ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vecto
             {.submission_timeout = ClientSettings().submission_timeout + scale.added_submission_timeout}) {
   set_latencies(scale.site_profile);
   log_ballots(get_simulator());
-  for (const uint32_t index : fault_name.empty() ? std::vector<uint32_t>() : faulty_indexes) {
-    const NodeId id = make_producer_id(index);
-    SimulatedHost& host = get_member(id).host;
-    get_member(id).is_byzantine = true;
-    host.settings.decorate_transport = [this, id, fault = find_fault(fault_name).value()](Runtime& runtime) {
-      return create_triggered_fault(fault, {runtime, get_chain(), id, make_test_key_seed(id)}, trigger_directory);
-    };
-    host.restart();
-  }
+  for (const uint32_t index : fault_name.empty() ? std::vector<uint32_t>() : faulty_indexes)
+    install_behavior(*this, index, fault_name);
   wait_until_ready();
 }
 
@@ -110,7 +100,7 @@ void ReferenceCluster::run_load(const Callback& inject_fault, Duration duration)
 }
 
 void ReferenceCluster::trigger_fault(SimulatedHost& host) {
-  host.get_file_system().create_directories(trigger_directory);
+  trigger_behavior(host);
 }
 
 void ReferenceCluster::throttle_host(SimulatedHost& host, Duration pause_duration, Duration period) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "simulation/client_load.hpp"
-#include "simulation/degradation/link_bottleneck.hpp"
+#include "simulation/link_bottleneck.hpp"
 #include "simulation/simulated_cluster.hpp"
 
 namespace proofledger {

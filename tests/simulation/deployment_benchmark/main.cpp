@@ -7,39 +7,10 @@
 #include <CLI/Formatter.hpp>
 
 #include "node/config_table.hpp"
-#include "simulation/degradation/link_bottleneck.hpp"
 #include "simulation/deployment_benchmark.hpp"
-#include "simulation/host_throttling.hpp"
 
 namespace proofledger {
 namespace {
-
-struct FaultOptions {
-  std::string name = "none";
-  /// Without a value, the leader's.
-  std::optional<uint32_t> site;
-};
-
-void inject_fault(const FaultOptions& fault, DeploymentBenchmark& benchmark, LinkBottleneck& bottleneck) {
-  SimulatedHost& leader = benchmark.get_leader().host;
-  const HostList servers = benchmark.list_site_servers(fault.site.value_or(leader.settings.site));
-  if (fault.name == "kill-leader") leader.crash();
-  if (fault.name == "isolate-site") benchmark.get_network().isolate(servers);
-  for (ClusterMember& member : benchmark.get_members()) {
-    if (fault.name == "kill-aggregators" && member.get_id().role == NodeRole::aggregator) member.host.lose_power();
-  }
-  if (fault.name == "pause-leader") leader.pause();
-  for (SimulatedHost* host : servers) {
-    if (fault.name == "kill-site") host->lose_power();
-    if (fault.name == "pause-site") host->pause();
-    if (host->get_id().role != NodeRole::producer) continue;
-    if (fault.name == "throttle-site") pause_periodically(benchmark.get_simulator(), *host, 90ms, 100ms);
-    if (fault.name == "limit-site-links") {
-      bottleneck.limit_uplink(*host, 50);
-      bottleneck.limit_downlink(*host, 50);
-    }
-  }
-}
 
 Status assign_setting(const std::string& assignment, DeploymentBenchmarkOptions& options) {
   const auto document = parse_document(assignment);
@@ -74,6 +45,15 @@ void print_report(const DeploymentBenchmarkReport& report) {
     fmt::print("  {:<20}{:>12.2f}{:>12.2f}{:>16.2f}{:>12.2f}\n", role_name, traffic.mean.sent_bits_per_second / 1e6,
                traffic.maximum.sent_bits_per_second / 1e6, traffic.mean.received_bits_per_second / 1e6,
                traffic.maximum.received_bits_per_second / 1e6);
+  }
+}
+
+void print_timeline(const DeploymentBenchmarkReport& report) {
+  fmt::print("slowest transfer in ms, by the time of submission and the client's site\n");
+  for (size_t index = 0; index < report.latency_maxima.size(); ++index) {
+    fmt::print("{:>7} ms", 100 * index);
+    for (const Duration latency : report.latency_maxima[index]) fmt::print("{:>7}", latency / 1ms);
+    fmt::print("\n");
   }
 }
 
@@ -116,9 +96,26 @@ void add_network_options(CLI::App& app, WideAreaSettings& network) {
   add_loss("--link-loss-percent", network.home_loss_probability, "Packet loss of the home links");
 }
 
+void add_fault_options(CLI::App& app, DeploymentFault& fault) {
+  const std::map<std::string, FaultScope> scopes{
+      {"producer", FaultScope::producer}, {"site", FaultScope::site}, {"aggregators", FaultScope::aggregators}};
+  const CLI::Validator is_behavior(
+      [](const std::string& name) {
+        const auto behavior = find_fault(name);
+        return behavior && behavior->role == NodeRole::producer ? "" : "it is no behavior of a producer";
+      },
+      "BEHAVIOR");
+  app.add_option("--fault", fault.name, "Fault after a quarter of the measured interval")
+      ->check(CLI::IsMember(list_server_fault_names()) | is_behavior);
+  app.add_option("--fault-scope", fault.scope, "The first producer of --fault-site, its servers, or all aggregators")
+      ->transform(CLI::CheckedTransformer(scopes))
+      ->default_str("site");
+  app.add_option("--fault-site", fault.site, "Site 0 has the leader")->check(CLI::Range(0U, site_count - 1));
+}
+
 int run_program(int argc, const char* const* argv) {
   DeploymentBenchmarkOptions options;
-  FaultOptions fault;
+  bool prints_timeline = false;
   std::string profile_name = options.proof_profile.name;
   std::vector<std::string> assignments;
   CLI::App app("Measures the reference deployment in virtual time, from submission to the verified receipt.");
@@ -127,11 +124,8 @@ int run_program(int argc, const char* const* argv) {
   add_network_options(app, options.wide_area);
   app.add_option("--proof-profile", profile_name, "Proof profile");
   app.add_option("--set", assignments, "A setting of the nodes or of the proof profile")->type_name("TABLE.KEY=VALUE");
-  app.add_option("--fault", fault.name, "Fault after a quarter of the measured interval")
-      ->check(CLI::IsMember({"none", "kill-leader", "pause-leader", "kill-site", "pause-site", "isolate-site",
-                             "throttle-site", "limit-site-links", "kill-aggregators"}));
-  app.add_option("--fault-site", fault.site, "Site whose producers and provers fail (default: the leader's)")
-      ->check(CLI::Range(0U, site_count - 1));
+  add_fault_options(app, options.fault);
+  app.add_flag("--timeline", prints_timeline, "Print the slowest transfer of each 100 ms");
   try {
     app.parse(argc, argv);
     const auto profile = find_proof_profile(profile_name);
@@ -146,8 +140,9 @@ int run_program(int argc, const char* const* argv) {
   }
   DeploymentBenchmark benchmark(options);
   fmt::print("the leader is in site {}\n", benchmark.get_leader().host.settings.site);
-  LinkBottleneck bottleneck(benchmark.get_simulator());
-  print_report(benchmark.run([&] { inject_fault(fault, benchmark, bottleneck); }));
+  const DeploymentBenchmarkReport report = benchmark.run();
+  print_report(report);
+  if (prints_timeline) print_timeline(report);
   return 0;
 }
 
