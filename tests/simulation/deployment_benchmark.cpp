@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "bench/traffic_generator.hpp"
+#include "simulation/ballot_log.hpp"
 
 namespace proofledger {
 namespace {
@@ -58,6 +59,7 @@ DeploymentBenchmark::DeploymentBenchmark(const DeploymentBenchmarkOptions& optio
   });
   for (ClusterMember& member : get_members()) member.host.settings.charges_signatures = is_overlay_node(member.host);
   get_network().add_observer(std::bind_front(&DeploymentBenchmark::record_message, this));
+  log_ballots(get_simulator());
   for (const SimulatedHost* host : find_fault(options.fault.name) ? list_victims() : HostList()) {
     if (host->get_id().role == NodeRole::producer) install_behavior(*this, host->get_id().index, options.fault.name);
   }

@@ -1,6 +1,6 @@
 #include "simulation/degradation/reference_cluster.hpp"
 
-#include "consensus/messages.hpp"
+#include "simulation/ballot_log.hpp"
 #include "simulation/server_faults.hpp"
 
 namespace proofledger {
@@ -23,33 +23,6 @@ ClusterOptions make_options(const LoadScale& scale) {
   // Of thousands of validators, too few for a quorum have direct links.
   if (scale.modify_options != nullptr) scale.modify_options(options);
   return options;
-}
-
-/// Returns an empty string unless `message` is a ballot or a certificate.
-std::string describe_message(const SentMessage& message) {
-  const auto format_rank = [](const Rank& rank) { return fmt::format("({}, {})", rank.view, rank.round); };
-  if (const auto sent = decode_alternative<ConsensusMessage, SignedProposal>(*message.bytes)) {
-    const Proposal& proposal = sent->proposal;
-    return fmt::format("proposal {} on {} commits {} and orders {}", format_rank(proposal.rank),
-                       format_rank(proposal.justify.vote.rank), proposal.commit_tip.height,
-                       proposal.commit_tip.height + proposal.links.size());
-  }
-  if (const auto sent = decode_alternative<ConsensusMessage, JoinRequest>(*message.bytes)) {
-    return fmt::format("join for view {} on {}", sent->join.view, format_rank(sent->join.base_rank));
-  }
-  const auto sent = decode_alternative<ConsensusMessage, QuorumCertificate>(*message.bytes);
-  return sent ? "certificate " + format_rank(sent->vote.rank) : std::string();
-}
-
-/// Logs each ballot and certificate when it is first sent, which shows where a view change spends its time.
-void log_ballots(Simulator& simulator) {
-  simulator.get_network().add_observer(
-      [&simulator, logged = std::set<std::string>{""}](const SentMessage& message) mutable {
-        spdlog::logger& logger = simulator.get_host(message.sender.get_id()).get_logger();
-        if (message.channel != Channel::consensus || !logger.should_log(spdlog::level::info)) return;
-        if (const auto [text, is_new] = logged.insert(describe_message(message)); is_new)
-          logger.info("simulator: {}", *text);
-      });
 }
 
 }  // namespace
