@@ -145,7 +145,10 @@ bool Leader::select_commit_tip(Proposal& proposal) const {
     return justify.rank == last_vote_->rank;
   }
   // If locks keep the first round from a quorum, the second is the view's last chance to commit the locked blocks.
-  const bool is_last_attempt = !has_view_justify && last_vote_ && proposal.commit_tip.height < justify.tip.height;
+  // Holders sign no Join, so a previous leader that still runs can lock them by a certificate above the base.
+  const Height locked_height_max =
+      std::max(justify.tip.height, dependencies_.follower.get_highest_certificate().vote.tip.height);
+  const bool is_last_attempt = !has_view_justify && last_vote_ && proposal.commit_tip.height < locked_height_max;
   if (is_last_attempt && host.is_proving_inherited_blocks()) return false;
   if (dependencies_.context.get_time() >= push_end_) {
     proposal.extension = host.find_extension(
