@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "simulation/ballot_log.hpp"
 #include "simulation/deployment_benchmark.hpp"
 
 namespace proofledger {
@@ -30,7 +29,6 @@ class RemoteSiteCluster : public SimulatedCluster {
         get_network().set_link_settings(*first, *second, {.latency = {latency, latency + 1ms}});
       }
     }
-    log_ballots(get_simulator());
     wait_until_ready();
     start_load({.transactions_per_second = 50});
   }
