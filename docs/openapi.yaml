@@ -124,6 +124,8 @@ paths:
       summary: Look up the status of up to 15,000 nonces
       description: |
         Each row is answered like a single look-up. A `final` or `conflict` row has its `transaction`.
+      parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
       requestBody:
         required: true
         content:
@@ -158,6 +160,7 @@ paths:
       description: |
         `expired` needs `expiry_height`. `conflict` needs `recipient`, `amount` and `reference`, which go together.
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {name: sender, in: path, required: true, schema: {$ref: "#/components/schemas/AccountName"}}
         - {name: nonce, in: path, required: true, schema: {$ref: "#/components/schemas/Uint64"}}
         - {name: expiry_height, in: query, schema: {$ref: "#/components/schemas/Uint64"}}
@@ -189,6 +192,7 @@ paths:
         Pass exactly one of `key` and `id`. The result describes the id's last attempt, whether the wallet sent, cosigned
         or imported it. `conflict` needs `recipient`, `amount` and `reference`, which go together.
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {name: account, in: path, required: true, schema: {$ref: "#/components/schemas/AccountName"}}
         - {name: key, in: query, schema: {$ref: "#/components/schemas/IdempotencyKey"},
            description: "Form-encoded, so a plus sign is `%2B`."}
@@ -225,6 +229,7 @@ paths:
       description: |
         Each row is answered like `getPayment`. A `final` or `conflict` row has its `transaction`.
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {$ref: "#/components/parameters/Proof"}
       requestBody:
         required: true
@@ -264,6 +269,7 @@ paths:
       description: |
         The proof also shows non-payment: a nonce that is unused at or above a transaction's expiry height.
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {$ref: "#/components/parameters/AccountId"}
         - name: first_nonce
           in: query
@@ -300,6 +306,7 @@ paths:
       operationId: getRegistry
       summary: Prove the currencies, their supplies, the issuers and the compliance authorities
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {$ref: "#/components/parameters/KnownBlock"}
         - name: challenge
           in: query
@@ -331,6 +338,7 @@ paths:
         Blocks whose timestamps later ones contradict by over a minute are dated between their neighbors. So that a
         closed range never changes, `closed` stays false for up to an hour after an outage (docs/use/http-api.md).
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {$ref: "#/components/parameters/AccountId"}
         - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"},
            description: "Inclusive."}
@@ -378,6 +386,7 @@ paths:
         Returns the outcomes from `cursor` on, in ledger order, without gaps or repeats. Pass `resume_cursor` to the next
         request, at any producer. If there is no outcome yet, the request waits for one until the timeout.
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {name: cursor, in: query, schema: {$ref: "#/components/schemas/ResumeCursor"},
            description: "The default is the first outcome of the chain, `1-0`."}
         - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"},
@@ -466,6 +475,7 @@ paths:
       description: |
         Transactions that consumed no nonce, such as duplicates, are not listed.
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {name: height, in: path, required: true, schema: {$ref: "#/components/schemas/Height"}}
         - {name: offset, in: query, schema: {$ref: "#/components/schemas/Uint32"},
            description: "The first index. The default is 0."}
@@ -499,6 +509,7 @@ paths:
         The headers run from `from_height` to the first certificate at or above `to_height`. They end earlier at the end of
         an epoch, or at the first certificate after 1,024 headers. Every valid token may read them.
       parameters:
+        - {$ref: "#/components/parameters/AllowStale"}
         - {name: from_height, in: query, required: true, schema: {$ref: "#/components/schemas/Height"}}
         - {name: to_height, in: query, schema: {$ref: "#/components/schemas/Height"},
            description: "Inclusive. The default is `from_height`."}
@@ -711,6 +722,11 @@ components:
 
   parameters:
     AccountId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/AccountName"}}
+    AllowStale:
+      name: allow_stale
+      in: query
+      description: Answers from this node's last final state, which may be old, also during a halt.
+      schema: {type: boolean, default: false}
     KnownBlock:
       name: known_block
       in: query
@@ -763,6 +779,7 @@ components:
     AccountName:
       description: An account id, or an address such as `pl-0000000042-1135`.
       anyOf: [{$ref: "#/components/schemas/Uint32"}, {type: string, pattern: "^(pl-[0-9]{10}-[0-9]{4}|[0-9]+)$"}]
+    PossiblyStale: {const: true, description: Only in the response to `allow_stale`. Later blocks may be final.}
     IdempotencyKey: {type: string, minLength: 1, maxLength: 255}
     PaymentId: {type: string, pattern: "^[0-9a-fA-F]{56}$", description: docs/reference/formats.md derives it from a key.}
     Attempt: {type: integer, minimum: 0, maximum: 65535}
@@ -1066,6 +1083,7 @@ components:
       required: [proof, finality]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         proof: {$ref: "#/components/schemas/RegistryProof"}
         finality: {$ref: "#/components/schemas/FinalityProof"}
     CertifiedHead:
@@ -1231,6 +1249,7 @@ components:
       required: [status, resubmit, finalized_height]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         status: {enum: [unknown, pending, final, expired, conflict, ambiguous]}
         resubmit: {type: boolean}
         finalized_height: {$ref: "#/components/schemas/Height"}
@@ -1291,6 +1310,7 @@ components:
       required: [finalized_height, results, proofs]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         finalized_height: {$ref: "#/components/schemas/Height"}
         results: {type: array, items: {$ref: "#/components/schemas/RowResult"}}
         proofs: {type: array, items: {$ref: "#/components/schemas/OutcomeProof"}}
@@ -1369,6 +1389,7 @@ components:
       required: [outcomes, next_cursor, finalized_height]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         outcomes: {type: array, items: {$ref: "#/components/schemas/OutcomeEntry"}}
         next_cursor:
           $ref: "#/components/schemas/ResumeCursor"
@@ -1398,6 +1419,7 @@ components:
       required: [outcomes]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         outcomes: {type: array, items: {$ref: "#/components/schemas/OutcomeEntry"}}
         next_offset: {$ref: "#/components/schemas/Uint32"}
     StatementEntry:
@@ -1420,6 +1442,7 @@ components:
       required: [account_id, currency, from_height, to_height, closed, opening_balance, closing_balance, entries]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         account_id: {$ref: "#/components/schemas/Uint32"}
         currency: {$ref: "#/components/schemas/Currency"}
         from_height: {$ref: "#/components/schemas/Height"}
@@ -1470,6 +1493,7 @@ components:
       required: [headers, certificate]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         headers: {type: array, items: {$ref: "#/components/schemas/Header"}}
         certificate: {$ref: "#/components/schemas/QuorumCertificate"}
     Header:
@@ -1589,6 +1613,7 @@ components:
       required: [account_id, pending, final, account_proof]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         account_id: {$ref: "#/components/schemas/Uint32"}
         pending: {$ref: "#/components/schemas/AccountAtHeight"}
         final: {$ref: "#/components/schemas/AccountAtHeight"}
@@ -1702,6 +1727,7 @@ components:
       required: [type, title, status, detail, code, retryable]
       additionalProperties: false
       properties:
+        possibly_stale: {$ref: "#/components/schemas/PossiblyStale"}
         type: {const: "about:blank"}
         title: {type: string}
         status: {type: integer}

@@ -114,6 +114,7 @@ struct Client::State {
 
   /// No later answer is below the result, or from a block that its generations have lost.
   Result<RegistryAnswer> fetch_head() {
+    if (settings.allows_stale_reads) return run_query<RegistryAnswer>(RegistryQuery(), std::nullopt);
     Hash challenge;
     get_native_random_source().fill_bytes(challenge.bytes);
     return run_query<HeadAnswer>(HeadQuery{challenge}, std::nullopt).map(&HeadAnswer::registry);
@@ -192,6 +193,9 @@ const EpochSource& Client::get_epochs() const {
 
 Status Client::submit(std::span<const Submission> submissions, ResultHandler on_results) {
   State& state = *state_;
+  if (state.settings.allows_stale_reads) {
+    return make_error("read_only", "a client with allows_stale_reads submits nothing");
+  }
   const size_t count = submissions.size();
   if (Status status = check_in_flight_count(state.settings, state.in_flight_count += count); !status) {
     state.in_flight_count -= count;
@@ -356,7 +360,7 @@ std::vector<Answer> Client::collect_answers(const Query& query,
   auto targets = state_->wait_for_callback<std::vector<uint32_t>>(
       [&](const auto& on_targets) { on_targets(state_->core->list_candidates()); });
   std::ranges::shuffle(targets, std::mt19937_64(get_native_random_source().draw_uint64()));
-  targets.resize(std::min(targets.size(), target_count_max));
+  if (!state_->settings.allows_stale_reads) targets.resize(std::min(targets.size(), target_count_max));
 
   struct Responses {
     std::mutex mutex;
@@ -378,6 +382,15 @@ std::vector<Answer> Client::collect_answers(const Query& query,
     return responses->count == targets.size() || is_sufficient(responses->answers);
   });
   return responses->answers;
+}
+
+// The first answer waits for one connection, and the pause for those to other sites. No answer is below a header that
+// an earlier one had.
+Result<RegistryAnswer> Client::prove_highest_registry() {
+  PROOFLEDGER_RETURN_IF_ERROR(prove_registry());
+  std::this_thread::sleep_for(state_->settings.attempt_timeout / 3);
+  collect_answers(RegistryQuery(), [](std::span<const Answer>) { return false; });
+  return prove_registry();
 }
 
 Result<Height> Client::choose_expiry_height(Duration validity) {

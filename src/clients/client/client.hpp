@@ -82,6 +82,8 @@ class Client {
   Result<AccountProofAnswer> prove_nonces(const AccountProofQuery& query, std::optional<uint32_t> producer_index = {});
   /// Returns the currencies with their supplies, and the roles, at a final height.
   Result<RegistryAnswer> prove_registry(std::optional<uint32_t> producer_index = {});
+  /// With allows_stale_reads: finds the highest state of the reachable nodes, below which no later answer is.
+  Result<RegistryAnswer> prove_highest_registry();
   /// Returns the values of the highest result of prove_registry(), and calls that if there is none.
   Result<SigningContext> get_signing_context();
   /// Takes at most lookup_key_count_max ids. The answer has an IdProof of all, and the receipts that go with it.
@@ -109,8 +111,8 @@ class Client {
   /// The non-blocking form of the queries above, with the same verification.
   void start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer);
 
-  /// Sends `query` to up to three connected producers. Returns their answers, without the errors, once `is_sufficient`
-  /// accepts them, all have answered, or attempt_timeout has passed.
+  /// Sends `query` to up to three connected producers, or to all with allows_stale_reads. Returns their answers,
+  /// without the errors, once `is_sufficient` accepts them, all have answered, or attempt_timeout has passed.
   std::vector<Answer> collect_answers(const Query& query,
                                       const std::function<bool(std::span<const Answer>)>& is_sufficient);
 

@@ -160,6 +160,7 @@ void ProducerPool::set_connected(uint32_t index, bool is_connected) {
   producer.silence_start_time.reset();
   if (!is_connected) return;
   if (!settings_.token.empty()) send_request(index, AuthenticateRequest{settings_.token});
+  if (settings_.allows_stale_reads) send_request(index, StaleReadsRequest());
   send_poll(index);
 }
 

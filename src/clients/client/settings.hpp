@@ -35,6 +35,9 @@ struct ClientSettings {
   /// A height that the caller knows to be final, for example from a validator. No read of the current state is below
   /// it, or below a header that the client had verified before the query.
   Height read_height_min = 0;
+  /// Reads the last final state of the reachable nodes, which may be old, also during a halt. Proofs are still
+  /// verified. Such a client submits nothing.
+  bool allows_stale_reads = false;
   /// Rejects every certificate of an earlier epoch, and a chain that does not lead to it. See
   /// docs/operate/membership.md.
   std::optional<PinnedCheckpoint> checkpoint;

@@ -20,7 +20,7 @@ SurvivalChecker::SurvivalChecker(Dependencies dependencies)
                       survival_check_first_request_id) {}
 
 void SurvivalChecker::request_head() {
-  if (has_head_ || std::exchange(is_head_requested_, true)) return;
+  if (has_head_ || dependencies_.settings.allows_stale_reads || std::exchange(is_head_requested_, true)) return;
   HeadQuery query;
   dependencies_.runtime.random.fill_bytes(query.challenge.bytes);
   dependencies_.queries.start_query(query, std::nullopt,
@@ -46,7 +46,7 @@ void SurvivalChecker::handle_disconnection(uint32_t producer_index) {
 }
 
 bool SurvivalChecker::needs_head(const ClientResponse& response) const {
-  if (has_head_) return false;
+  if (has_head_ || dependencies_.settings.allows_stale_reads) return false;
   // No outcome from before the checkpoint is accepted in any case.
   const auto& checkpoint = dependencies_.settings.checkpoint;
   bool has_outcome = false;

@@ -8,6 +8,7 @@
 #include "http_api/http_exchange.hpp"
 #include "http_api/http_responses.hpp"
 #include "http_api/known_block.hpp"
+#include "http_api/stale_response.hpp"
 #include "sessions/responses.hpp"
 
 namespace proofledger {
@@ -31,16 +32,18 @@ Status AccountEndpoint::start_read(GrantPtr grant, HttpParameters& parameters, c
   const AccountProofQuery query{parameters.take_path_account_id("account id"),
                                 parameters.take_number("first_nonce").value_or(0)};
   const auto read = std::make_shared<OpenRead>(responder);
-  auto on_done = [this, read, known_block = parameters.take_known_block(),
+  const bool allows_stale_state = parameters.take_boolean("allow_stale");
+  auto on_done = [this, read, allows_stale_state, known_block = parameters.take_known_block(),
                   known_height = parameters.take_number("known_height")](const auto& report) {
     auto problem = known_block ? check_known_block(header_store_, *known_block, /*is_submission=*/false) : std::nullopt;
     if (problem) return read->send_response(std::move(*problem));
-    read->send_response(report ? format_report(*report, known_height) : make_query_error_response(report.error()));
+    HttpResponse response = report ? format_report(*report, known_height) : make_query_error_response(report.error());
+    read->send_response(allows_stale_state ? mark_possibly_stale(std::move(response)) : std::move(response));
   };
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
   if (open_reads_.empty()) scheduler_.schedule(expiry_interval, [this] { expire_reads(); });
   open_reads_.emplace_back(scheduler_.get_time() + query_timeout, read);
-  service_.read_account({std::move(grant), query, std::move(on_done)});
+  service_.read_account({std::move(grant), query, std::move(on_done), allows_stale_state});
   return {};
 }
 

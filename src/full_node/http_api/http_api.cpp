@@ -166,6 +166,8 @@ class ClientApi {
     if (!exchange->reserve_memory(estimate_memory(route.kind, request))) {
       return make_query_error_response({"overloaded", "too many requests of this kind are unfinished", true});
     }
+    const bool is_read = route.kind == RouteKind::lookup || route.kind == RouteKind::bulk_read;
+    if (is_read && parameters.take_boolean("allow_stale")) exchange->allow_stale_reads();
     if (const std::optional<KnownBlock> known_block = parameters.take_known_block()) {
       start_after_check(route, exchange, *known_block, parameters, request.body);
     } else if (const Status status = route.start(exchange, parameters, request.body); !status) {

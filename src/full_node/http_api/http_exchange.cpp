@@ -3,6 +3,7 @@
 #include "access/http_authentication.hpp"
 #include "base/assert.hpp"
 #include "http_api/http_responses.hpp"
+#include "http_api/stale_response.hpp"
 
 namespace proofledger {
 namespace {
@@ -34,6 +35,7 @@ void HttpExchange::open_session(ResponseHandler on_notice, std::function<void()>
            },
        .on_unauthenticated =
            [self](const Error& error) { self->finish([error] { return make_access_problem(error); }); }});
+  if (allows_stale_reads_) send_request(StaleReadsRequest());
 }
 
 bool HttpExchange::charge_response(size_t encoded_size) {
@@ -126,7 +128,7 @@ void HttpExchange::send_response(HttpResponse response) {
   has_responded_ = !response.on_sent;
   if (has_responded_ && has_sent_events_) response.body = fmt::format("event: problem\ndata: {}\n\n", response.body);
   has_sent_events_ = !has_responded_;
-  dependencies_.responder(std::move(response));
+  dependencies_.responder(allows_stale_reads_ ? mark_possibly_stale(std::move(response)) : std::move(response));
 }
 
 void HttpExchange::finish(std::function<HttpResponse()> format_response) {

@@ -34,6 +34,9 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   /// Holds `size` bytes of the workers' quota until the exchange is destroyed. Returns false if they are not available.
   bool reserve_memory(size_t size) { return reservation_->reserve(size); }
 
+  /// Must precede the first query. See StaleReadsRequest.
+  void allow_stale_reads() { allows_stale_reads_ = true; }
+
   ClientService& get_service() const { return dependencies_.service; }
   const AccessGrant& get_grant() const { return *dependencies_.grant; }
   const GrantPtr& get_grant_pointer() const { return dependencies_.grant; }
@@ -111,6 +114,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   std::map<uint64_t, Callback> timers_;
   uint64_t next_timer_id_ = 0;
   bool is_finished_ = false;
+  bool allows_stale_reads_ = false;
 };
 
 using HttpExchangePtr = std::shared_ptr<HttpExchange>;

@@ -95,6 +95,10 @@ class ClientServiceImplementation final : public ClientService {
       gate_.authenticate_session(client, authentication->token);
       return {};
     }
+    if (std::holds_alternative<StaleReadsRequest>(request)) {
+      sessions_.get_identity(client).allows_stale_reads = true;
+      return {};
+    }
     if (auto* submission = std::get_if<SubmitRequest>(&request)) {
       PROOFLEDGER_RETURN_IF_ERROR(
           check_request_limit("transactions", submission->transactions.size(), submit_transaction_count_max));

@@ -69,6 +69,7 @@ class QueryService final : private IngressHost {
 
  private:
   bool has_caught_up() const override { return guard_.allows_answers() && replica_.has_caught_up(); }
+  bool has_final_state() const override { return pipeline_.has_state() && !pipeline_.get_id_store()->has_failed(); }
   void confirm_state(std::function<void(bool)> on_done) override { guard_.confirm_state(std::move(on_done)); }
   void certify_state(const Hash& challenge, CertificateHandler on_done) override {
     guard_.certify_state(challenge, std::move(on_done));

@@ -34,13 +34,19 @@ AccountReader::AccountReader(const ClientService::Dependencies& dependencies, Ti
 
 void AccountReader::add_read(AccountRead read) {
   ++read_count_;
-  if (auto error = check_caught_up(host_)) return refuse_read(std::move(read), std::move(*error));
-  if (!host_.is_ready()) return refuse_read(std::move(read), make_unconfirmed_error(host_.get_executor()));
+  if (auto error = check_caught_up(host_, read.allows_stale_state))
+    return refuse_read(std::move(read), std::move(*error));
+  if (!read.allows_stale_state && !host_.is_ready())
+    return refuse_read(std::move(read), make_unconfirmed_error(host_.get_executor()));
   if (open_count_ >= open_count_max) {
     return refuse_read(std::move(read),
                        make_retryable_error("overloaded", "{} reads of accounts are open", open_count_));
   }
   ++open_count_;
+  if (read.allows_stale_state) {
+    confirmed_reads_.push_back(std::move(read));
+    return schedule_batch();
+  }
   host_.confirm_state([this, read = std::move(read)](bool is_confirmed) mutable {
     if (!is_confirmed) {
       --open_count_;
@@ -68,7 +74,6 @@ void AccountReader::schedule_batch() {
 
 void AccountReader::start_batch() {
   const TimePoint start_time = scheduler_.get_time();
-  const std::optional<QueryError> obstacle = check_caught_up(host_);
   host_.finish_running_block();
   const Executor& executor = host_.get_executor();
   const auto batch = std::make_shared<std::vector<Jobs>>();
@@ -77,6 +82,7 @@ void AccountReader::start_batch() {
     Job& job = batch->back().emplace_back(Job{std::move(confirmed_reads_.front())});
     confirmed_reads_.pop_front();
     const AccountId account_id = job.read.query.account_id;
+    const std::optional<QueryError> obstacle = check_caught_up(host_, job.read.allows_stale_state);
     if (auto error = obstacle ? obstacle : check_account_proof(executor, *job.read.grant, account_id)) {
       job.result = tl::unexpected(std::move(*error));
     } else {
@@ -132,9 +138,9 @@ void AccountReader::prove_on_commit_thread() {
     if (error) job.result = tl::unexpected(*error);
     submit_jobs({std::move(job)}, nullptr);
   };
-  if (const auto error = check_caught_up(host_)) {
-    while (!unproven_jobs_.empty()) finish_job(error);
-    return;
+  while (const auto error = check_caught_up(host_, unproven_jobs_.front().read.allows_stale_state)) {
+    finish_job(error);
+    if (unproven_jobs_.empty()) return;
   }
   is_proof_running_ = true;
   const AccountProofQuery& query = unproven_jobs_.front().read.query;

@@ -150,7 +150,12 @@ void QueryServer::confirm_query(NodeId client, QueryRequest request) {
                        StatusAnswer{host.is_ready(), executor.get_executed_height(), executor.get_finalized_height()});
   }
   if (auto error = find_obstacle(client)) return send_answer(ticket, std::move(*error));
-  if (has_permanent_answer(executor, request.query)) return enqueue_query(client, {std::move(request)});
+  const bool allows_stale_state = sessions_.allows_stale_reads(client);
+  if (allows_stale_state && std::holds_alternative<HeadQuery>(request.query)) {
+    return send_answer(ticket, QueryError{"invalid_query", "a stale read cannot answer a challenge"});
+  }
+  if (allows_stale_state || has_permanent_answer(executor, request.query))
+    return enqueue_query(client, {std::move(request)});
   if (!host.is_ready()) return send_answer(ticket, make_unconfirmed_error(executor));
 
   const size_t cost = std::holds_alternative<LookupQuery>(request.query) ? 1 : unconfirmed_query_cost;
@@ -197,7 +202,7 @@ void QueryServer::add_status(NodeStatus& status) const {
 }
 
 std::optional<QueryError> QueryServer::find_obstacle(NodeId client) const {
-  if (auto error = check_caught_up(dependencies_.host)) return error;
+  if (auto error = check_caught_up(dependencies_.host, sessions_.allows_stale_reads(client))) return error;
   if (!sessions_.is_open(client) || sessions_.is_congested(client)) {
     return make_retryable_error("overloaded", "the client has not read its earlier responses");
   }

@@ -113,7 +113,9 @@ void RegistrarIndex::catch_up(Tracker& tracker) {
   tracker.queued_accounts.clear();
   tracker.queued_height = finalized_height;
   // A node that replays its blocks is below the height of its file.
-  dependencies_.host.has_caught_up() ? read_history(tracker, finalized_height) : retry_later(tracker);
+  const bool has_replayed =
+      dependencies_.host.has_final_state() && finalized_height == dependencies_.header_store.get_last_header().height;
+  has_replayed || dependencies_.host.has_caught_up() ? read_history(tracker, finalized_height) : retry_later(tracker);
 }
 
 void RegistrarIndex::retry_later(Tracker& tracker) {

@@ -19,8 +19,8 @@ QueryError make_unconfirmed_error(const Executor& executor) {
                               executor.get_finalized_height());
 }
 
-std::optional<QueryError> check_caught_up(const IngressHost& host) {
-  if (host.has_caught_up()) return {};
+std::optional<QueryError> check_caught_up(const IngressHost& host, bool allows_stale_state) {
+  if (allows_stale_state ? host.has_final_state() : host.has_caught_up()) return {};
   return make_retryable_error("not_ready", "the producer is catching up, at finalized height {}",
                               host.get_executor().get_finalized_height());
 }

@@ -10,7 +10,8 @@ QueryError make_unknown_account_error(AccountId account_id, Height height);
 QueryError make_no_certificate_error();
 QueryError make_unconfirmed_error(const Executor& executor);
 
-std::optional<QueryError> check_caught_up(const IngressHost& host);
+/// With `allows_stale_state`, any final state passes.
+std::optional<QueryError> check_caught_up(const IngressHost& host, bool allows_stale_state);
 /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.
 std::optional<QueryError> check_proof_privacy(const Executor& executor, const AccessGrant& grant, AccountId account_id);
 /// Returns why `grant` gets no proof of the account now.

@@ -22,6 +22,8 @@ struct AccountRead {
   AccountProofQuery query;
   /// Called once, on a reader thread.
   std::function<void(const tl::expected<AccountReport, QueryError>&)> on_done;
+  /// See StaleReadsRequest.
+  bool allows_stale_state = false;
 };
 
 }  // namespace proofledger

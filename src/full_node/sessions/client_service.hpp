@@ -27,6 +27,8 @@ class IngressHost {
 
   /// Returns false until the producer has caught up after its start, and while it lags behind finality.
   virtual bool has_caught_up() const = 0;
+  /// Returns true if the executor has a final state, however old.
+  virtual bool has_final_state() const { return has_caught_up(); }
   /// Returns the lowest and the highest wall clock of the live holders, if known.
   virtual std::optional<TimeRange> find_clock_range() const = 0;
   /// Returns their median, by which blocks are stamped.

@@ -16,6 +16,8 @@ struct SessionIdentity {
   /// The error says why the session is unauthenticated.
   Result<GrantPtr> grant;
   bool has_token = false;
+  /// See StaleReadsRequest.
+  bool allows_stale_reads = false;
 };
 
 /// The connected clients and their outgoing messages. A message for a closed session is discarded. Otherwise it is
@@ -37,6 +39,9 @@ class ClientSessions {
   QuotaOwnerLookup get_owner_lookup() const;
 
   bool is_open(NodeId client) const { return sessions_.contains(client); }
+  bool allows_stale_reads(NodeId client) const {
+    return is_open(client) && sessions_.at(client).identity.allows_stale_reads;
+  }
   /// The session must be open.
   bool is_local(NodeId client) const { return sessions_.at(client).local_events != nullptr; }
   /// Returns true if the client reads too slowly for the transport's queue.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -25,6 +26,8 @@ struct HostOptions {
   bool has_fixed_peers = false;
   /// Producer endpoints for `bootstrap_peer`, besides the addresses in the membership.
   std::vector<std::string> bootstrap_addresses;
+  /// What to dial instead of any of these addresses, or of one in the membership.
+  std::map<std::string, std::string> moved_addresses;
   /// Threads for TLS and socket I/O, and as many again for an HTTP server; 0 runs them on the protocol thread.
   unsigned network_thread_count = 0;
   /// A rotated file for the log, standard output and standard error; empty to log to standard error.

@@ -241,7 +241,8 @@ TlsTransport::SlotPtr TlsTransport::dial_address(NodeId peer, ConnectionKind kin
   slot->peer = peer;
   slot->is_dialled = true;
   slot->kind = kind;
-  slot->connection->start_dialled(peer, slot->address);
+  const auto moved = options_.moved_addresses.find(address);
+  slot->connection->start_dialled(peer, moved == options_.moved_addresses.end() ? address : moved->second);
   return slot;
 }
 

@@ -17,6 +17,7 @@ struct TopLevelSettings {
   NodeRole expected_role;
   std::string role;
   std::string producer_endpoints;
+  std::string moved_addresses;
   std::string genesis_file;
   std::string key_file;
   std::string data_directory;
@@ -40,6 +41,7 @@ struct TopLevelSettings {
   void visit_settings(SettingsTable& visit) {
     visit("role", role);
     visit("producer_endpoints", producer_endpoints);
+    visit("moved_addresses", moved_addresses);
     visit("genesis_file", genesis_file);
     visit("key_file", key_file);
     visit("data_directory", data_directory);
@@ -93,10 +95,28 @@ Status check_address(std::string_view key, const std::string& address) {
   return {};
 }
 
+std::vector<std::string> split_list(const std::string& text) {
+  std::vector<std::string> items;
+  boost::split(items, text, boost::is_any_of(", "));
+  std::erase(items, "");
+  return items;
+}
+
+Result<std::map<std::string, std::string>> parse_moved_addresses(const std::string& text) {
+  std::map<std::string, std::string> addresses;
+  for (const std::string& item : split_list(text)) {
+    std::vector<std::string> parts;
+    boost::split(parts, item, boost::is_any_of("="));
+    if (parts.size() != 2 || std::ranges::count(parts, "") != 0 || !addresses.emplace(parts[0], parts[1]).second) {
+      return make_error(error_code, R"(key moved_addresses has "{}", expected OLD=NEW, with each OLD once)", item);
+    }
+    for (const std::string& address : parts) PROOFLEDGER_RETURN_IF_ERROR(check_address("moved_addresses", address));
+  }
+  return addresses;
+}
+
 Result<std::vector<std::string>> parse_endpoints(const std::string& text) {
-  std::vector<std::string> addresses;
-  boost::split(addresses, text, boost::is_any_of(", "));
-  std::erase(addresses, "");
+  std::vector<std::string> addresses = split_list(text);
   for (const std::string& address : addresses)
     PROOFLEDGER_RETURN_IF_ERROR(check_address("producer_endpoints", address));
   return addresses;
@@ -127,6 +147,8 @@ Result<NodeConfig> convert_document(toml::table document, const std::filesystem:
   PROOFLEDGER_RETURN_IF_ERROR(check_address("listen_address", values.listen_address));
   const auto producer_endpoints = parse_endpoints(values.producer_endpoints);
   PROOFLEDGER_RETURN_IF_ERROR(producer_endpoints);
+  const auto moved_addresses = parse_moved_addresses(values.moved_addresses);
+  PROOFLEDGER_RETURN_IF_ERROR(moved_addresses);
   PROOFLEDGER_RETURN_IF_ERROR(check_link_profile(values.link_profile, role));
   if (values.link_loss_percent != 0 && values.link_profile != "home") {
     return make_error(error_code, R"(key link_loss_percent is {}, which needs link_profile = "home")",
@@ -154,6 +176,7 @@ Result<NodeConfig> convert_document(toml::table document, const std::filesystem:
       .allows_anonymous_clients = values.allows_anonymous_clients,
       .listen_address = values.listen_address,
       .producer_endpoints = *producer_endpoints,
+      .moved_addresses = *moved_addresses,
       .emulates_home_link = values.link_profile == "home",
       .link_loss_percent = values.link_loss_percent,
       .site_profile = *site_profile,

@@ -45,6 +45,8 @@ struct NodeConfig {
   std::string listen_address;
   /// Where to ask for hand-overs, besides the producers of the latest known membership.
   std::vector<std::string> producer_endpoints;
+  /// What to dial instead of an address in the membership.
+  std::map<std::string, std::string> moved_addresses;
   /// True for link_profile = "home". Validators only.
   bool emulates_home_link = false;
   uint32_t link_loss_percent = 0;

@@ -36,6 +36,7 @@ HostOptions make_host_options(const NodeEnvironment& environment) {
                       .key_seed = key_seed,
                       .listen_address = config.listen_address,
                       .bootstrap_addresses = config.producer_endpoints,
+                      .moved_addresses = config.moved_addresses,
                       .network_thread_count = config.network_thread_count,
                       .log_file = config.log_file,
                       .emulates_home_link = config.emulates_home_link,

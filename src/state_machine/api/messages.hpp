@@ -126,7 +126,11 @@ struct AuthenticateRequest {
   std::string token;
 };
 
-using ClientRequest = std::variant<SubmitRequest, QueryRequest, AuthenticateRequest>;
+/// The later queries on this link are answered from the node's last final state, with no confirmation that it is
+/// current, and also while the node is not ready. It has no response, and does not affect submissions.
+struct StaleReadsRequest {};
+
+using ClientRequest = std::variant<SubmitRequest, QueryRequest, AuthenticateRequest, StaleReadsRequest>;
 
 /// Why a producer did not accept a transaction. A refusal is not an outcome, and does not show non-payment.
 enum class RefusalReason : uint8_t {

@@ -83,6 +83,14 @@ Result<Replay> Replay::resume(const ChainContext& chain, FileSystem& file_system
   return replay;
 }
 
+Result<Replay> Replay::load_snapshot(const ChainContext& chain, FileSystem& file_system,
+                                     const std::filesystem::path& directory, ReplayProgress progress) {
+  Replay replay(chain, std::move(progress));
+  PROOFLEDGER_RETURN_IF_ERROR(replay.load_state(file_system, get_snapshot_path(directory, replay.get_header().height),
+                                                directory, "state_root_mismatch"));
+  return replay;
+}
+
 Status Replay::load_state(FileSystem& file_system, const std::filesystem::path& path,
                           const std::filesystem::path& page_directory, const ErrorCode& mismatch_code) {
   const BlockHeader& header = get_header();

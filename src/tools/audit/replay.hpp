@@ -34,6 +34,10 @@ class Replay {
   static Result<Replay> resume(const ChainContext& chain, FileSystem& file_system,
                                const std::filesystem::path& genesis_accounts_file, AuditState state);
 
+  /// Starts at the final progress.header, whose snapshot is in `directory`.
+  static Result<Replay> load_snapshot(const ChainContext& chain, FileSystem& file_system,
+                                      const std::filesystem::path& directory, ReplayProgress progress);
+
   /// Fails with "audited_block_reverted" unless the replayed header is final on the chain of `source`, whose finalized
   /// height is `finalized_height`.
   Status verify_header_is_final(BlockSource& source, Height finalized_height) const;

@@ -2,13 +2,14 @@
 #include <random>
 #include <thread>
 
-#include "audit/replay.hpp"
+#include "audit/directory_replay.hpp"
 #include "audit/validator_reports.hpp"
 #include "base/hex.hpp"
 #include "cli/commands.hpp"
 #include "cli/connection_options.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/shard_option.hpp"
+#include "cli/stale_option.hpp"
 #include "cli/url_options.hpp"
 #include "deployment/cluster.hpp"
 #include "files/data_directory_lock.hpp"
@@ -37,6 +38,8 @@ struct AuditOptions {
   std::string scratch_directory = "/var/tmp";
   /// Empty if the audit starts at the genesis and saves nothing.
   std::string state_directory;
+  /// Of a stopped node. Empty if the export reads from the running chain.
+  std::string data_directory;
 };
 
 struct ReplayedChain {
@@ -81,8 +84,8 @@ Result<AuditOptions> complete_options(AuditOptions options) {
 Result<Height> fetch_current_height(const std::shared_ptr<const ChainContext>& chain, const ClientOptions& options) {
   const auto client = Client::create(chain, options);
   PROOFLEDGER_RETURN_IF_ERROR(client);
-  return (*client)->prove_registry().map(
-      [](const RegistryAnswer& answer) { return answer.finality.headers.front().height; });
+  return (options.settings.allows_stale_reads ? (*client)->prove_highest_registry() : (*client)->prove_registry())
+      .map([](const RegistryAnswer& answer) { return answer.finality.headers.front().height; });
 }
 
 Result<Replay> create_replay(const ChainContext& chain, const AuditOptions& options) {
@@ -120,11 +123,13 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
   PROOFLEDGER_RETURN_IF_ERROR(client_options);
   // The replay needs the certificates of all epochs. Reaching the checkpoint confirms every header before it.
   const std::optional<PinnedCheckpoint> checkpoint = std::exchange(client_options->settings.checkpoint, std::nullopt);
-  const auto holder_height = fetch_finalized_height(*chain, endpoints);
+  // A stale export ends at a state that a holder proves. The validators may be ahead of every reachable block.
+  const bool is_stale = options->connection.allows_stale_reads;
+  const auto holder_height = is_stale ? 0 : fetch_finalized_height(*chain, endpoints);
   PROOFLEDGER_RETURN_IF_ERROR(holder_height);
   std::vector<std::string> urls = options->validator_urls;
   urls.insert(urls.end(), options->holder_urls.begin(), options->holder_urls.end());
-  const ValidatorReports reports = fetch_validator_reports((*chain)->chain_id, urls);
+  const ValidatorReports reports = is_stale ? ValidatorReports() : fetch_validator_reports((*chain)->chain_id, urls);
   if (is_audit && !options->skips_validators && reports.checked_count == 0) {
     return make_error("validators_unchecked",
                       "none of {} URLs is a ready validator of this chain, so their agreement cannot be checked; give "
@@ -210,20 +215,54 @@ void print_balances(Replay& replay) {
   std::cout << text;
 }
 
-Result<CommandOutput> run_export_balances(const AuditOptions& options, bool prints_json) {
-  auto replayed = replay_chain(options, false);
-  PROOFLEDGER_RETURN_IF_ERROR(replayed);
+CommandOutput export_balances(Replay& replay, bool is_stale, bool prints_json) {
   CommandOutput output;
+  if (is_stale) print_stale_warning(replay.get_header().height);
   if (!prints_json) {
-    print_balances(replayed->replay);
+    print_balances(replay);
     return output;
   }
-  output.json["finalized_height"] = replayed->replay.get_header().height;
+  output.json["finalized_height"] = replay.get_header().height;
+  if (is_stale) output.json["possibly_stale"] = true;
   boost::json::array& balances = output.json["balances"].emplace_array();
-  replayed->replay.scan_accounts([&](AccountId wallet, const Account& account) {
+  replay.scan_accounts([&](AccountId wallet, const Account& account) {
     balances.push_back(boost::json::object{{"wallet", wallet}, {"balance", std::to_string(account.balance)}});
   });
   return output;
+}
+
+Result<CommandOutput> run_directory_export(const AuditOptions& options, bool prints_json) {
+  const auto chain = load_client_chain(options.connection);
+  PROOFLEDGER_RETURN_IF_ERROR(chain);
+  const auto checkpoint = parse_checkpoint_option(options.connection);
+  PROOFLEDGER_RETURN_IF_ERROR(checkpoint);
+  const auto lock = DataDirectoryLock::acquire(options.data_directory);
+  PROOFLEDGER_RETURN_IF_ERROR(lock);
+  const auto find_genesis_accounts = [&] {
+    return complete_options(options).map(&AuditOptions::genesis_accounts_file);
+  };
+  DirectoryReplay directory(
+      get_native_file_system(),
+      {*chain, *checkpoint, std::filesystem::canonical(options.data_directory), find_genesis_accounts, print_progress});
+  Result<Replay> replay = directory.replay_blocks();
+  PROOFLEDGER_RETURN_IF_ERROR(replay);
+  const Height height = replay->get_header().height;
+  if (height < options.connection.read_height_min) {
+    return make_error("not_found", "{} has the final blocks up to height {}, expected --min-height {}",
+                      options.data_directory, height, options.connection.read_height_min);
+  }
+  if (height < directory.get_last_header_height()) {
+    print_progress(fmt::format("warning: height {} is final, but the directory lacks block {}",
+                               directory.get_last_header_height(), height + 1));
+  }
+  return export_balances(*replay, /*is_stale=*/true, prints_json);
+}
+
+Result<CommandOutput> run_export_balances(const AuditOptions& options, bool prints_json) {
+  if (!options.data_directory.empty()) return run_directory_export(options, prints_json);
+  auto replayed = replay_chain(options, false);
+  PROOFLEDGER_RETURN_IF_ERROR(replayed);
+  return export_balances(replayed->replay, options.connection.allows_stale_reads, prints_json);
 }
 
 void add_replay_options(CLI::App& command, AuditOptions& options) {
@@ -268,6 +307,12 @@ void add_audit_commands(CommandLine& command_line) {
       "Print the final balances as CSV, in minor units",
       [options, &command_line] { return run_export_balances(*options, command_line.prints_json()); });
   add_replay_options(balances, *options);
+  add_stale_option(balances, options->connection)->excludes("--validator-urls");
+  balances
+      .add_option("--data-directory", options->data_directory, "Read the files of a stopped holder; they may be old")
+      ->check(CLI::ExistingDirectory)
+      ->excludes("--validator-urls", "--endpoints")
+      ->type_name("DIR");
 }
 
 }  // namespace proofledger

@@ -137,6 +137,7 @@ Result<ClientOptions> load_client_options(const ConnectionOptions& options) {
   }
   client_options.settings.checkpoint = *checkpoint;
   client_options.settings.read_height_min = options.read_height_min;
+  client_options.settings.allows_stale_reads = options.allows_stale_reads;
   std::filesystem::path token_file = options.token_file;
   if (token_file.empty()) {
     token_file = ClusterLayout{options.cluster_directory}.get_client_token_file();

@@ -26,6 +26,7 @@ struct ConnectionOptions {
   /// "EPOCH:HASH", or empty.
   std::string checkpoint;
   Height read_height_min = 0;
+  bool allows_stale_reads = false;
   /// The seed from which every development wallet's key is derived.
   std::filesystem::path wallet_seed_file;
 };

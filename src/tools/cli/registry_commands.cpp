@@ -5,6 +5,7 @@
 #include "cli/governance_signing.hpp"
 #include "cli/local_registry.hpp"
 #include "cli/membership_options.hpp"
+#include "cli/stale_option.hpp"
 #include "cli/submission_report.hpp"
 #include "csv/csv_reader.hpp"
 #include "deployment/cluster_creation.hpp"
@@ -181,9 +182,9 @@ void add_delta_options(CLI::App& command, RegistryOptions& options) {
 void add_registry_show_command(CommandLine& command_line, CLI::App& group) {
   const auto options = std::make_shared<WalletOptions>();
   add_connection_options(
-      command_line.add_command(group, "show",
-                               "Print the supplies, issuers and compliance authorities, from a verified proof",
-                               [options] { return run_show(*options); }),
+      add_read_command(command_line, group, "show",
+                       "Print the supplies, issuers and compliance authorities, from a verified proof",
+                       options->connection, [options] { return run_show(*options); }),
       options->connection);
 }
 

@@ -1,6 +1,7 @@
 #include "api/utc_time.hpp"
 #include "cli/commands.hpp"
 #include "cli/result_file.hpp"
+#include "cli/stale_option.hpp"
 #include "cli/statement_rows.hpp"
 #include "cli/wallet_session.hpp"
 #include "csv/csv_reader.hpp"
@@ -248,14 +249,15 @@ Result<CommandOutput> run_statement(const StatementOptions& options, bool prints
 
 void add_statement_command(CommandLine& command_line, CLI::App& wallet_group) {
   const auto options = std::make_shared<StatementOptions>();
-  CLI::App& command = command_line.add_command(
-      wallet_group, "statement", "List the final transactions of a wallet, and check that they add up",
+  CLI::App& command = add_read_command(
+      command_line, wallet_group, "statement", "List the final transactions of a wallet, and check that they add up",
+      options->wallet.connection,
       [options, &command_line] { return run_statement(*options, command_line.prints_json()); });
   add_wallet_options(command, options->wallet);
   command.add_option("--from", options->from, "First height, UTC date or UTC time (default: the first block)")
       ->type_name("BOUND");
   command.add_option("--after-proof", options->opening_proof_file, "Begin after the proven balance of --save-proof")
-      ->excludes("--from")
+      ->excludes("--from", "--allow-stale")
       ->type_name("FILE");
   std::vector end_options{
       command.add_option("--save-proof", options->closing_proof_file, "Write the proof of the closing balance")

@@ -3,6 +3,7 @@
 #include "cli/integer_option.hpp"
 #include "cli/operation_command.hpp"
 #include "cli/receipt_summary.hpp"
+#include "cli/stale_option.hpp"
 #include "files/key_file.hpp"
 #include "ledger/address.hpp"
 #include "payout/payout_log.hpp"
@@ -234,9 +235,9 @@ void add_opening_command(CommandLine& command_line, CLI::App& group) {
 
 void add_status_command(CommandLine& command_line, CLI::App& group) {
   const auto options = std::make_shared<StatusOptions>();
-  CLI::App& command =
-      command_line.add_command(group, "status", "Look up a transaction by its wallet and idempotency key or nonce",
-                               [options] { return run_status(*options); });
+  CLI::App& command = add_read_command(command_line, group, "status",
+                                       "Look up a transaction by its wallet and idempotency key or nonce",
+                                       options->wallet.connection, [options] { return run_status(*options); });
   add_wallet_options(command, options->wallet);
   CLI::Option* key = add_idempotency_key_option(command, options->idempotency_key, "The wallet's key of the payment");
   add_nonce_option(command, "--nonce", options->nonce, "The transaction's nonce, instead")
@@ -262,10 +263,10 @@ void add_wallet_commands(CommandLine& command_line) {
   CLI::App& group = command_line.add_group("wallet", "Open and inspect wallets");
   add_opening_command(command_line, group);
   const auto options = std::make_shared<WalletOptions>();
-  add_wallet_options(
-      command_line.add_command(group, "balance", "Print the final balance, from a verified proof, and the pending one",
-                               [options] { return run_balance(*options); }),
-      *options);
+  add_wallet_options(add_read_command(command_line, group, "balance",
+                                      "Print the final balance, from a verified proof, and the pending one",
+                                      options->connection, [options] { return run_balance(*options); }),
+                     *options);
   add_status_command(command_line, group);
   add_statement_command(command_line, group);
   add_entry_count_command(command_line, group);

@@ -89,6 +89,7 @@ Result<WalletConnection> connect_wallets(const WalletOptions& options, unsigned 
   settings.query_timeout = std::min(settings.query_timeout, settings.submission_timeout);
   Result<std::unique_ptr<Client>> client = Client::create(*chain, *client_options);
   PROOFLEDGER_RETURN_IF_ERROR(client);
+  if (settings.allows_stale_reads) PROOFLEDGER_RETURN_IF_ERROR((*client)->prove_highest_registry());
   return WalletConnection{std::move(*client), settings.submission_timeout};
 }
 

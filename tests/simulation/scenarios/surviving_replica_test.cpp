@@ -98,6 +98,17 @@ TEST_F(SurvivingReplicaTest, DraftWarnsWhileItsBlocksDoNotArrive) {
   expect_lossless_recovery();
 }
 
+TEST_F(SurvivingReplicaTest, OnlyAStaleReadIsAnsweredBeforeTheRecovery) {
+  restore_members();
+  EXPECT_EQ(client.look_up_key(), std::nullopt);
+  client.send_request(StaleReadsRequest());
+  EXPECT_EQ(client.look_up_key(), replica_height);
+  EXPECT_EQ(std::get<QueryError>(client.run_query(HeadQuery())).code, ErrorCode("invalid_query"));
+  client.submit_transfer();
+  cluster.run_for(100ms);
+  EXPECT_THAT(client.refusal_reasons, ElementsAre(RefusalReason::not_ready));
+}
+
 TEST_F(SurvivingReplicaTest, ForgedAnswersAreNotImported) {
   const std::array<void (*)(FinalBlocks&), 2> edits{
       [](FinalBlocks& answer) { ++answer.proof.certificate.vote.rank.round; },
