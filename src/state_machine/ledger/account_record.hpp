@@ -32,7 +32,7 @@ static_assert(sizeof(AccountRecord) == 64);
 
 /// The array's operator== calls memcmp(), whose 32-byte load reaches into the next record and misses the cache.
 inline bool has_currency(const AccountRecord& record, const CurrencyCode& code) {
-  return std::ranges::equal(record.currency, code, [](char first, char second) { return first == second; });
+  return ((record.currency[0] ^ code[0]) | (record.currency[1] ^ code[1]) | (record.currency[2] ^ code[2])) == 0;
 }
 
 inline bool have_same_currency(const AccountRecord& left, const AccountRecord& right) {

@@ -33,9 +33,10 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
                      accounts.size());
   for (const Account& account : accounts) {
     entry_counts_.load_count(get_account_count(), account.entry_count);
-    AccountRecord record = nonce_table_.create_record(account);
-    reservations_.load_set(get_account_count(), account.reservations, record);
-    records_.push_back(record);
+    records_.push_back(nonce_table_.create_record(account));
+    if (account.reservations.is_empty()) continue;
+    const AccountId account_id = get_account_count() - 1;
+    reservations_.load_set(account_id, account.reservations, records_[account_id]);
   }
   versions_.reserve_versions(std::min(records_.size() / 32, initial_version_count_max));
 }

@@ -58,6 +58,11 @@ Value read_format_1_value(Reader& reader) {
   return value;
 }
 
+// With all kinds in this file, GCC exceeds its inlining budget, and calls memcpy() for each field of a transfer.
+[[gnu::flatten]] void write_transfer(Writer& writer, const Transfer& transfer, TransactionFormat format) {
+  format == TransactionFormat::version_2 ? writer.write(transfer) : write_format_1_value(writer, transfer);
+}
+
 void read_count(Reader& reader, uint8_t expected, const char* reason) {
   if (reader.read<uint8_t>() != expected) reader.fail(reason);
 }
@@ -101,6 +106,8 @@ Status check_operation_format(const Operation& operation, TransactionFormat form
 
 void write_operation(Writer& writer, const Operation& operation, TransactionFormat format) {
   writer.write(static_cast<uint8_t>(operation.index()));
+  if (const auto* transfer = std::get_if<Transfer>(&operation)) [[likely]]
+    return write_transfer(writer, *transfer, format);
   write_operation_fields(writer, operation, format);
 }
 
@@ -129,7 +136,7 @@ Operation read_format_1_fields(Reader& reader, uint8_t kind) {
   });
 }
 
-void write_transaction_prefix(Writer& writer, const Transaction& transaction) {
+[[gnu::flatten]] void write_transaction_prefix(Writer& writer, const Transaction& transaction) {
   const bool is_format_1 = transaction.format == TransactionFormat::version_1;
   writer.write(transaction.sender);
   writer.write(is_format_1 ? transaction.nonce : transaction.generation);
@@ -141,7 +148,7 @@ void write_transaction_prefix(Writer& writer, const Transaction& transaction) {
   writer.write(transaction.expiry_time_ms);
 }
 
-void write_transaction_signer(Writer& writer, const Transaction& transaction) {
+[[gnu::flatten]] void write_transaction_signer(Writer& writer, const Transaction& transaction) {
   if (transaction.format == TransactionFormat::version_2) {
     writer.write(extension_count);
     writer.write(signer_key_count);
