@@ -1,5 +1,6 @@
 #include "admission/admission.hpp"
 
+#include "admission/reservation_budget.hpp"
 #include "admission/state_refusal.hpp"
 #include "base/overloaded.hpp"
 #include "ids/id_page_file.hpp"
@@ -243,6 +244,7 @@ void Admission::add_status(NodeStatus& status) const {
       queue_.get_quota().get_total_count() + duplicate_queue_.get_quota().get_total_count();
   status.numbers["ingress_waiting_transactions"] = waiting_.get_size();
   status.numbers["ingress_nonce_leaves"] = dependencies_.host.get_executor().get_nonce_leaf_total();
+  status.numbers["ingress_open_reservations"] = dependencies_.host.get_executor().get_reservation_total();
   status.numbers["ingress_signature_checks_total"] = signature_check_count_;
   status.numbers["ingress_submitted_total"] = submitted_count_;
   status.numbers["ingress_ordered_total"] = ordered_count_;
@@ -383,6 +385,10 @@ void Admission::accept_candidate(NodeId client, const Candidate& candidate, size
                                  AcceptedBatch& accepted) {
   if (has_id_slots(candidate.transaction) && dependencies_.host.get_id_store()->is_buffer_full() &&
       !is_governance_change(candidate.transaction.operation)) {
+    return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
+  }
+  if (exceeds_reservation_budget(dependencies_.host.get_executor(), candidate.transaction,
+                                 dependencies_.settings.reservation_budget)) {
     return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
   }
   if (!nonce_budget_.try_reserve_leaves(dependencies_.host.get_executor(), candidate.transaction)) {

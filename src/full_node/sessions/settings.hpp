@@ -20,6 +20,8 @@ struct IngressSettings {
   Duration subscription_timeout = 120s;
   /// Once the nonce trees of all accounts have this many leaves, of about 880 bytes each, only small trees may grow.
   uint64_t nonce_leaf_budget = 1'048'576;
+  /// Once all accounts have this many open reservations, of about 700 bytes each, only those with few may add any.
+  uint64_t reservation_budget = 1'048'576;
   /// While the holder reads pages of ids faster than this, transactions that need an uncached page are refused.
   uint32_t id_page_reads_per_second = 150'000;
 
@@ -31,6 +33,7 @@ struct IngressSettings {
     visit("subscription_count_max", subscription_count_max, 2);
     visit("subscription_timeout_ms", subscription_timeout);
     visit("nonce_leaf_budget", nonce_leaf_budget);
+    visit("reservation_budget", reservation_budget);
     visit("id_page_reads_per_second", id_page_reads_per_second, 100, 100'000'000);
   }
 };

@@ -157,6 +157,7 @@ const std::vector<CatalogEntry> catalog{
     {"ingress_refused_*_total", "Transactions refused, by reason", "ingress_refusals_total", "reason"},
     {"ingress_verifying_transactions", "Transactions that await a signature check"},
     {"ingress_nonce_leaves", "Leaves of all nonce trees, which count against nonce_leaf_budget"},
+    {"ingress_open_reservations", "Open reservations of all accounts, which count against reservation_budget"},
     {"ingress_waiting_transactions", "Verified transactions that await admission credits"},
     {"ingress_signature_checks_total", "Transaction signatures checked"},
     {"ingress_queries_total", "Queries received"},

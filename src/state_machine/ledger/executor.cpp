@@ -222,6 +222,16 @@ class SequentialExecutor final : public Executor {
     return account_id < store_.get_account_count() ? store_.get_record(account_id).balance : 0;
   }
 
+  uint64_t get_reservation_total() const override {
+    const auto pause = pause_execution();
+    return store_.get_reservations().get_total_count();
+  }
+
+  uint32_t count_reservations(AccountId account_id) const override {
+    const auto pause = pause_execution();
+    return store_.get_reservation_set(account_id).get_count();
+  }
+
   std::vector<OpenReservation> list_expired_reservations(uint64_t time_ms, size_t count_max) const override {
     const auto pause = pause_execution();
     return store_.get_reservations().list_expired(time_ms, count_max);

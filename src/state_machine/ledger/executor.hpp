@@ -116,6 +116,9 @@ class Executor {
   virtual bool fits_full_nonce_tree(AccountId account_id, NonceRange range) const = 0;
   /// Returns 0 if the account does not exist.
   virtual Amount get_executed_balance(AccountId account_id) const = 0;
+  // The next two count the open reservations of the executed state: of all accounts, and of an existing one.
+  virtual uint64_t get_reservation_total() const = 0;
+  virtual uint32_t count_reservations(AccountId account_id) const = 0;
   /// Returns at most `count_max` reservations of the executed state with an expiry_time_ms below `time_ms`.
   virtual std::vector<OpenReservation> list_expired_reservations(uint64_t time_ms, size_t count_max) const = 0;
   /// Returns an account without a salt that the finalized proof of the existing `account_id` would expose to guesses.

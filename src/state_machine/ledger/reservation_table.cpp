@@ -70,7 +70,9 @@ void ReservationTable::update_set(const Change& change, AccountRecord& payer) {
 }
 
 void ReservationTable::replace_set(AccountId account_id, const ReservationSet& set, AccountRecord& record) {
-  expiry_index_.erase({get_set(account_id, record).get_earliest_expiry_time(), account_id});
+  const ReservationSet& previous = get_set(account_id, record);
+  total_count_ = total_count_ - previous.get_count() + set.get_count();
+  expiry_index_.erase({previous.get_earliest_expiry_time(), account_id});
   store_set(sets_, account_id, set);
   record.has_reservations = !set.is_empty();
   if (!set.is_empty()) expiry_index_.emplace(set.get_earliest_expiry_time(), account_id);

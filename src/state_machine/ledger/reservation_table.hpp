@@ -31,6 +31,8 @@ class ReservationTable {
   const ReservationSet& get_finalized_set(AccountId account_id, const AccountRecord& record) const {
     return record.has_reservations ? finalized_sets_.at(account_id) : empty_set_;
   }
+  /// Returns the number of current reservations of all accounts.
+  uint64_t get_total_count() const { return total_count_; }
   const Sets& get_finalized_sets() const { return finalized_sets_; }
 
   /// Returns at most `count_max` current reservations with an expiry_time_ms below `time_ms`. The accounts with the
@@ -57,6 +59,7 @@ class ReservationTable {
   /// Neither has an empty set.
   Sets sets_;
   Sets finalized_sets_;
+  uint64_t total_count_ = 0;
   /// The earliest expiry time and the account of each of `sets_`.
   std::set<std::pair<uint64_t, AccountId>> expiry_index_;
   /// Each has a change.

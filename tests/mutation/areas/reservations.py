@@ -43,4 +43,7 @@ MUTATIONS = [
     disable_check("reservation-witness", DIRECTORY + "segment.cpp", "check_witness_reservations(witness)", WITNESS),
     Mutation("reservation-resolution-id", DIRECTORY + "id_rules.hpp", " && !is_resolution_id(id)", "",
              select_test("PayerCannotUseTheIdOfAResolution")),
+    disable_condition("reservation-budget", "src/full_node/admission/reservation_budget.hpp", "total_count >= budget",
+                      [Test("ingress_tests",
+                            "ReservationAdmissionTest.FromTheBudgetOnOnlyWalletsWithFewReservationsAddAny")]),
 ]
