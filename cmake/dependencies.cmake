@@ -11,6 +11,8 @@ include(${CMAKE_CURRENT_LIST_DIR}/crypto_libraries.cmake)
 # The client library needs none of these.
 if(PROJECT_IS_TOP_LEVEL)
   find_package(CLI11 REQUIRED)
+  find_package(CURL 7.88 REQUIRED)
+  find_package(pugixml REQUIRED)
   pkg_check_modules(icu REQUIRED IMPORTED_TARGET icu-uc)
   pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
   pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)

@@ -61,7 +61,7 @@ endfunction()
 # Every module that decodes or executes transactions depends on `ledger`.
 foreach(role validator aggregator)
   add_isolation_check(${role}
-    MODULES ledger execution ordering api
+    MODULES ledger execution ordering api objects
     TYPES Transaction Transfer Block Batch Account Executor Committer SegmentWitness)
 endforeach()
 add_isolation_check(producer MODULES prover TYPES ProofSystem StandInProofSystem)

@@ -115,6 +115,20 @@ groups:
         annotations:
           summary: The replica at {{ $labels.instance }} is running but refuses clients.
 
+      - alert: ProofledgerShippingBehind
+        expr: proofledger_shipping_lag_seconds > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: An object store of {{ $labels.instance }} is over 10 s behind the chain.
+
+      - alert: ProofledgerObjectsDamaged
+        expr: proofledger_unrepaired_object_height > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The holder at {{ $labels.instance }} cannot replace a missing or damaged object.
+
       - alert: ProofledgerCopiesLow
         expr: max by (job) (proofledger_block_copies_min) < 3
         for: 1m

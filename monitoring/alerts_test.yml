@@ -418,3 +418,26 @@ tests:
             exp_annotations:
               summary: The replica at a is running but refuses clients.
       - {alertname: ProofledgerReplicaUnready, eval_time: 8m}
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_shipping_lag_seconds{job="proofledger", instance="a"}
+        values: 1 11 1 11 71 131 1
+      - series: proofledger_unrepaired_object_height{job="proofledger", instance="a"}
+        values: 0 0 0 70 70 70 0
+    alert_rule_test:
+      - {alertname: ProofledgerShippingBehind, eval_time: 2m}
+      - alertname: ProofledgerShippingBehind
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: warning}
+            exp_annotations:
+              summary: An object store of a is over 10 s behind the chain.
+      - {alertname: ProofledgerShippingBehind, eval_time: 6m}
+      - alertname: ProofledgerObjectsDamaged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: critical}
+            exp_annotations:
+              summary: The holder at a cannot replace a missing or damaged object.
+      - {alertname: ProofledgerObjectsDamaged, eval_time: 6m}

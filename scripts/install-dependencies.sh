@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Usage: install-dependencies.sh build|checker|packages|test
-# Installs the Debian 12 and npm packages that are missing. It needs no privileges if no Debian package is.
+# Installs the Debian 12, npm and conda-forge packages that are missing. It needs no privileges if no Debian package is.
 source "$(dirname "$0")/common.sh"
 
 packages=(
   g++ make cmake ninja-build ccache mold pkg-config ca-certificates
   libboost1.81-dev libboost-json1.81-dev libssl-dev libsodium-dev librust-blake3-dev librocksdb-dev
   libtomlplusplus-dev libcli11-dev libspdlog-dev prometheus-cpp-dev libcsv-dev libxxhash-dev libjemalloc-dev libexpected-dev
-  libicu-dev librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev
+  libicu-dev libcurl4-openssl-dev libpugixml-dev librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev
 )
 # CMake fetches blst with npm, and any npm will do.
 if ! command -v npm >/dev/null; then packages+=(npm); fi
@@ -16,7 +16,7 @@ case "${1:-}" in
   packages) packages+=(dpkg-dev file) ;;
   test) packages+=(clang-format-22 clang-tidy-22 clang-tools-22 clang-22 libclang-rt-22-dev openssl python3
     python3-jsonschema python3-yaml shellcheck flake8 mypy spin prometheus chromium fonts-liberation dpkg-dev file git
-    systemd iproute2 libnss3-tools tzdata) ;;
+    systemd iproute2 libnss3-tools tzdata curl) ;;
   *)
     echo "usage: $0 build|checker|packages|test" >&2
     exit 2
@@ -59,7 +59,19 @@ install_npm_packages() {
   cp "$directory/package-lock.json" "$installed_lock_file"
 }
 
+# Debian has no package of MinIO, which only the tests of object storage run.
+install_minio() {
+  if [[ -x build/minio/bin/minio ]] || command -v minio >/dev/null; then return 0; fi
+  if ! command -v micromamba >/dev/null; then
+    echo "warning: the tests of object storage fail until micromamba or minio is on PATH" >&2
+    return 0
+  fi
+  print_heading "Installing MinIO from conda-forge"
+  micromamba create --quiet --yes --prefix "$PWD/build/minio" --override-channels --channel conda-forge minio-server
+}
+
 install_debian_packages
+if [[ $1 == test ]]; then install_minio; fi
 if [[ $1 == checker || $1 == test ]]; then
   install_npm_packages checker
   install_npm_packages sdk

@@ -44,7 +44,8 @@ class ContentTest(PackageTestCase):
             return run_program("dpkg-deb", "--field", PACKAGE_FILES[name], "Depends", "Recommends")
 
         self.assertIn("librocksdb", get_dependencies("proofledger-producer"))
-        self.assertNotRegex(get_dependencies("proofledger-validator"), "librocksdb|proofledger")
+        self.assertIn("libcurl4", get_dependencies("proofledger-producer"))
+        self.assertNotRegex(get_dependencies("proofledger-validator"), "librocksdb|libcurl|libpugixml|proofledger")
 
     def test_units_are_valid_and_hardened(self):
         for role in ROLES:

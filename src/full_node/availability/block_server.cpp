@@ -30,6 +30,8 @@ BlockServer::BlockServer(const HolderContext& context, const BlockStore& store, 
       store_(store),
       tree_(tree),
       queue_(context.runtime.scheduler.create_job_queue("block-serve", 2)),
+      offloaded_queue_(store.has_object_stores() ? context.runtime.scheduler.create_job_queue("object-serve", 8)
+                                                 : queue_),
       request_counts_(producer_count_max) {}
 
 void BlockServer::handle_manifest_request(uint32_t sender_index, const ManifestRequest& request) const {
@@ -58,10 +60,11 @@ void BlockServer::handle_block_request(uint32_t sender_index, BlockRequest reque
   const OrderedBlockPtr cached = entry != nullptr ? entry->data : find_cached_block_(request.block);
   const Height height = request.block.height;
   ++request_counts_[sender_index];
+  const bool is_offloaded = height <= store_.get_offloaded_height();
   run_job(
-      queue_,
+      is_offloaded ? offloaded_queue_ : queue_,
       [this, request = std::move(request), cached]() -> SharedBytes {
-        const OrderedBlockPtr block = cached ? cached : store_.read_block(request.block).value_or(nullptr);
+        const OrderedBlockPtr block = cached ? cached : store_.fetch_block(request.block, 1).value_or(nullptr);
         return block ? encode_response(*block, request.batch_indexes) : nullptr;
       },
       [this, sender_index, height, send_missing](SharedBytes response) {

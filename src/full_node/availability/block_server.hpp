@@ -26,9 +26,11 @@ class BlockServer {
   const BlockStore& store_;
   const BlockTree& tree_;
   JobQueue& queue_;
+  /// Waits for object stores, which must not delay the blocks that finality needs.
+  JobQueue& offloaded_queue_;
   std::function<void(Height)> on_read_failure_ = [](Height) {};
   std::function<OrderedBlockPtr(const BlockKey&)> find_cached_block_ = [](const BlockKey&) { return nullptr; };
-  /// For each holder, the number of its block requests in queue_.
+  /// For each holder, the number of its block requests in the queues.
   std::vector<uint32_t> request_counts_;
 };
 

@@ -1,1 +1,1 @@
-add_module(backup proofledger_history proofledger_files proofledger_node)
+add_module(backup proofledger_objects proofledger_membership proofledger_files proofledger_node)

@@ -17,6 +17,7 @@
 #include "net/host.hpp"
 #include "node/data_directory_monitor.hpp"
 #include "node/directory_identity.hpp"
+#include "objects/offloaded_height_file.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
 #include "storage/stored_finality.hpp"
@@ -139,6 +140,7 @@ class BackupWriter {
     copy_segments("headers", ".headers", ".certificates");
     copy_other_files();
     copy_segments("blocks", ".offsets", ".blocks");
+    copy_file(offloaded_height_file_name);
     if (has_lost_replayed_segment() || has_handover_above_headers()) return false;
     const bool is_pruned = copy_file(fs::path("headers") / pruned_height_file_name);
     if (is_pruned) copy_file(pruned_timestamps_file_name);
@@ -406,11 +408,7 @@ Status check_options(const BackupOptions& options) {
                       "output directory {} is inside the data directory or the target of a link in it",
                       options.output_directory.string());
   }
-  if (fs::exists(output_path) && !(fs::is_directory(output_path) && fs::is_empty(output_path))) {
-    return make_error("output_invalid", "output directory {} exists and is not empty",
-                      options.output_directory.string());
-  }
-  return {};
+  return check_output_is_empty(options.output_directory);
 }
 
 /// An erased node's backup lacks nothing below its own final height, and so would be complete.
@@ -428,6 +426,17 @@ Status check_source_covers_previous(const BackupOptions& options) {
 
 }  // namespace
 
+Status check_output_is_empty(const fs::path& output_directory) {
+  const fs::path path = resolve_path(output_directory);
+  if (!fs::exists(path) || (fs::is_directory(path) && fs::is_empty(path))) return {};
+  return make_error("output_invalid", "output directory {} exists and is not empty", output_directory.string());
+}
+
+void create_output_directory(const fs::path& output_directory) {
+  get_native_file_system().create_directories(output_directory);
+  fs::permissions(output_directory, fs::perms::owner_all);
+}
+
 Result<BackupReport> create_backup(const BackupOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(check_options(options));
   Result<BackupManifest> previous;
@@ -435,8 +444,7 @@ Result<BackupReport> create_backup(const BackupOptions& options) {
     previous = read_backup_manifest(get_native_file_system(), options.previous_directory);
   PROOFLEDGER_RETURN_IF_ERROR(previous);
   PROOFLEDGER_RETURN_IF_ERROR(check_source_covers_previous(options));
-  get_native_file_system().create_directories(options.output_directory);
-  fs::permissions(options.output_directory, fs::perms::owner_all);
+  create_output_directory(options.output_directory);
   return BackupWriter(options, std::move(*previous)).write_backup();
 }
 

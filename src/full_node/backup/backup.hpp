@@ -32,6 +32,11 @@ struct BackupReport {
   std::set<std::string> unreadable_paths;
 };
 
+/// Fails with "output_invalid" unless the directory is missing or empty.
+Status check_output_is_empty(const std::filesystem::path& output_directory);
+/// Only the owner gets access.
+void create_output_directory(const std::filesystem::path& output_directory);
+
 /// Copies the files in an order that makes the result a state which a crash could have left, and reads them back.
 Result<BackupReport> create_backup(const BackupOptions& options);
 

@@ -9,6 +9,7 @@
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
 #include "node/directory_identity.hpp"
+#include "objects/offloaded_height_file.hpp"
 #include "storage/header_segment.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
@@ -18,6 +19,14 @@ namespace proofledger {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// Returns nothing if the record file is missing, or its header is corrupt.
+std::optional<Hash> read_chain_id(const fs::path& path) {
+  FileSystem& file_system = get_native_file_system();
+  if (!file_system.exists(path)) return std::nullopt;
+  const auto identity = read_file_identity(*file_system.open_file(path, OpenMode::read_only));
+  return identity ? std::optional(identity->chain_id) : std::nullopt;
+}
 
 /// The keys of the intact records of one store, of which one segment at a time is in memory.
 struct SegmentKeys {
@@ -57,6 +66,8 @@ class InventoryReader {
     unread_files_.erase(backup_data_name / std::filesystem::path(finality_copy_path));
     inventory_.missing_handover_count = finality.epoch - std::min(finality.epoch, inventory_.epoch);
     inventory_.pruned_height = read_stored_pruned_height(data_directory_ / "headers");
+    if (const auto chain_id = read_chain_id(data_directory_ / offloaded_height_file_name))
+      inventory_.offloaded_height = read_offloaded_height(file_system_, data_directory_, *chain_id).value_or(0);
     for (const Height height : list_snapshots(file_system_, data_directory_ / "snapshots")) {
       inventory_.final_height = std::max(inventory_.final_height, height);
       if (read_file(get_snapshot_path(data_directory_ / "snapshots", height), [](const Record&) {})) {
@@ -225,8 +236,10 @@ class InventoryReader {
       const bool has_block =
           final_key != nullptr ? blocks.keys.contains(*final_key) : blocks.find_key(height) != nullptr;
       if (!is_holder || has_block) continue;
-      if (++inventory_.missing_block_count == 1) inventory_.first_missing_block_height = height;
-      inventory_.last_missing_block_height = height;
+      if (height > inventory_.offloaded_height) {
+        if (++inventory_.missing_block_count == 1) inventory_.first_missing_block_height = height;
+        inventory_.last_missing_block_height = height;
+      }
       if (height <= counted_height) continue;
       ++inventory_.missing_segment_count;
       counted_height = (height + segment_height_count - 1) / segment_height_count * segment_height_count;
@@ -249,11 +262,8 @@ BackupInventory read_backup_inventory(const fs::path& backup_directory, const Ba
 }
 
 Height read_stored_pruned_height(const fs::path& directory) {
-  FileSystem& file_system = get_native_file_system();
-  const fs::path path = directory / pruned_height_file_name;
-  if (!file_system.exists(path)) return 0;
-  const auto identity = read_file_identity(*file_system.open_file(path, OpenMode::read_only));
-  return identity ? read_pruned_height(file_system, directory, identity->chain_id).value_or(0) : 0;
+  const auto chain_id = read_chain_id(directory / pruned_height_file_name);
+  return chain_id ? read_pruned_height(get_native_file_system(), directory, *chain_id).value_or(0) : 0;
 }
 
 }  // namespace proofledger

@@ -14,13 +14,15 @@ struct BackupInventory {
   uint64_t missing_handover_count = 0;
   /// The counts of headers and blocks below cover the heights above this one, up to final_height.
   Height pruned_height = 0;
+  /// The blocks up to this height are in object stores, and do not count in missing_block_count.
+  Height offloaded_height = 0;
   /// Includes the headers whose certificate is lost.
   uint64_t missing_header_count = 0;
   /// Final blocks without an intact record; 0 for a validator.
   uint64_t missing_block_count = 0;
   Height first_missing_block_height = 0;
   Height last_missing_block_height = 0;
-  /// Block segments that lack a final block, pruned or not; 0 for a validator.
+  /// Block segments that lack a final block, also a pruned or offloaded one; 0 for a validator.
   uint64_t missing_segment_count = 0;
   /// The intact snapshot that a restored producer starts from, or 0.
   Height snapshot_height = 0;
@@ -31,8 +33,8 @@ struct BackupInventory {
   /// Files whose source was corrupt. A node repairs them from its peers.
   std::vector<std::string> corrupt_paths;
 
-  /// Returns true if no file is corrupt and no height or epoch is missing, apart from the pruned heights. A source
-  /// without any final height cannot be told from one whose volumes are not mounted.
+  /// Returns true if no file is corrupt and no height or epoch is missing, apart from pruned and offloaded ones. A
+  /// source without any final height cannot be told from one whose volumes are not mounted.
   bool is_complete() const {
     return final_height != 0 && missing_handover_count == 0 && missing_header_count == 0 && missing_block_count == 0 &&
            !is_snapshot_missing && !is_role_unknown && corrupt_paths.empty();

@@ -302,6 +302,7 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
          names});
   }
   for (Finding& finding : list_member_findings(reports)) diagnosis.findings.push_back(std::move(finding));
+  for (Finding& finding : list_object_store_findings(reports)) diagnosis.findings.push_back(std::move(finding));
   if (auto finding = find_expiring_certificates(reports)) diagnosis.findings.push_back(std::move(*finding));
   if (const NodeReport* producer = find_reference_producer(reports)) {
     Examination(reports, *producer, stall_duration).complete_diagnosis(diagnosis);

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <set>
 
 #include "diagnosis/report_fields.hpp"
+#include "net/printable.hpp"
 
 namespace proofledger {
 namespace {
@@ -25,7 +27,46 @@ constexpr std::array holder_checks{
                 "Holders lack history and make no progress: {}. Check their logs, and their links to the holders that "
                 "have it. Stop or erase no other holder."}};
 
+/// The same as in the alert ProofledgerShippingBehind.
+constexpr uint64_t shipping_lag_max_ms = 10'000;
+
+void collect_lagging_stores(const NodeReport& holder, std::set<std::string>& store_names) {
+  constexpr std::string_view prefix = "object_store_";
+  constexpr std::string_view suffix = "_lag_ms";
+  for (const auto& field : holder.status) {
+    const std::string_view name = field.key();
+    if (name.starts_with(prefix) && name.ends_with(suffix) && get_number(holder, name) > shipping_lag_max_ms)
+      store_names.insert(make_printable(name.substr(prefix.size(), name.size() - prefix.size() - suffix.size())));
+  }
+}
+
 }  // namespace
+
+std::vector<Finding> list_object_store_findings(std::span<const NodeReport> reports) {
+  Finding lag{.code = "shipping_behind"};
+  Finding damage{.code = "objects_damaged"};
+  std::set<std::string> store_names;
+  uint64_t damaged_height = 0;
+  for (const NodeReport& report : reports) {
+    collect_lagging_stores(report, store_names);
+    if (get_number(report, "shipping_lag_ms") > shipping_lag_max_ms) lag.nodes.push_back(get_node_name(report));
+    if (const uint64_t height = get_number(report, "unrepaired_object_height"); height != 0) {
+      damaged_height = height;
+      damage.nodes.push_back(get_node_name(report));
+    }
+  }
+  lag.message = fmt::format(
+      "Object stores are over {} s behind the chain: {}. The logs of {} name any failure. Until they catch up, a "
+      "restore from them loses more blocks.",
+      shipping_lag_max_ms / 1000, fmt::join(store_names, ", "), format_names(lag.nodes));
+  damage.message = fmt::format(
+      "An object of height {} is missing or damaged, and {} cannot replace it. Bring back the other stores, or copy "
+      "the object from one that has it. Erase no disk or backup.",
+      damaged_height, format_names(damage.nodes));
+  std::vector findings{std::move(lag), std::move(damage)};
+  std::erase_if(findings, [](const Finding& finding) { return finding.nodes.empty(); });
+  return findings;
+}
 
 std::vector<Finding> list_history_findings(const NodeReport& producer) {
   std::vector<Finding> findings;

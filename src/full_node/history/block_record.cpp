@@ -83,21 +83,21 @@ Result<OrderedBlockPtr> decode_block_record(ByteSpan payload, uint32_t format_ve
   return assemble_block(std::move(data));
 }
 
-Result<std::vector<Transaction>> read_record_transactions(const RecordLog& log, uint64_t record_offset, uint32_t begin,
-                                                          uint32_t end) {
+Result<std::vector<Transaction>> read_record_transactions(const PayloadReader& read_payload, uint32_t format_version,
+                                                          uint32_t begin, uint32_t end) {
   const uint32_t first_group = begin / group_size;
-  const auto table = log.read_payload_part(record_offset, table_offset + (first_group * sizeof(uint32_t)),
-                                           (count_groups(end) - first_group + 1) * sizeof(uint32_t));
+  const auto table = read_payload(table_offset + (first_group * sizeof(uint32_t)),
+                                  (count_groups(end) - first_group + 1) * sizeof(uint32_t));
   PROOFLEDGER_RETURN_IF_ERROR(table);
   const auto first_offset = Reader(*table).read<uint32_t>();
   const auto end_offset = Reader(ByteSpan(*table).last(sizeof(uint32_t))).read<uint32_t>();
-  const auto bytes = log.read_payload_part(record_offset, first_offset, end_offset - first_offset);
+  const auto bytes = read_payload(first_offset, end_offset - first_offset);
   PROOFLEDGER_RETURN_IF_ERROR(bytes);
 
   // Damage leaves transactions with other hashes, which the caller detects.
   Reader reader(*bytes);
   const uint32_t first_index = first_group * group_size;
-  std::vector<Transaction> transactions = read_groups(reader, end - first_index, log.get_format_version());
+  std::vector<Transaction> transactions = read_groups(reader, end - first_index, format_version);
   transactions.resize(end - first_index);
   transactions.erase(transactions.begin(), transactions.begin() + (begin - first_index));
   return transactions;

@@ -3,6 +3,8 @@
 // The payload of a record in a block file. Its transactions are in groups of 64, after a table with the offset of each
 // group, so that a few can be read without the rest. See docs/internals/storage.md.
 
+#include <functional>
+
 #include "ordering/manifest.hpp"
 #include "storage/record_log.hpp"
 
@@ -21,8 +23,10 @@ struct BlockRecordPrefix {
 Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& ordered, uint32_t format_version);
 /// Checks the data against the record's descriptor.
 Result<OrderedBlockPtr> decode_block_record(ByteSpan payload, uint32_t format_version);
+/// Returns exactly `size` bytes of a payload, from `offset` on.
+using PayloadReader = std::function<Result<Bytes>(uint64_t offset, uint64_t size)>;
 /// See BlockStore::read_transactions().
-Result<std::vector<Transaction>> read_record_transactions(const RecordLog& log, uint64_t record_offset, uint32_t begin,
-                                                          uint32_t end);
+Result<std::vector<Transaction>> read_record_transactions(const PayloadReader& read_payload, uint32_t format_version,
+                                                          uint32_t begin, uint32_t end);
 
 }  // namespace proofledger

@@ -107,8 +107,10 @@ Result<uint64_t> BlockSegment::find_offset(const BlockKey& key) const {
 
 Result<std::vector<Transaction>> BlockSegment::read_transactions(const BlockKey& key, uint32_t begin,
                                                                  uint32_t end) const try {
-  return find_offset(key).and_then(
-      [&](uint64_t offset) { return read_record_transactions(block_log_, offset, begin, end); });
+  return find_offset(key).and_then([&](uint64_t offset) {
+    return read_record_transactions(std::bind_front(&RecordLog::read_payload_part, &block_log_, offset),
+                                    block_log_.get_format_version(), begin, end);
+  });
 } catch (const IoError& error) {
   return make_error("corrupt", "{}", error.what());
 }

@@ -45,6 +45,17 @@ class BlockStore {
   virtual std::vector<BlockKey> list_blocks(Height first_height) const = 0;
   /// Like list_blocks(), but returns only the keys of the first segment that has any.
   virtual std::vector<BlockKey> list_next_blocks(Height first_height) const = 0;
+
+  // Only the rest know of object stores. See OffloadingBlockStore.
+
+  virtual bool has_object_stores() const { return false; }
+  /// Returns the height up to which object stores have the final blocks, and this log need not. Never waits for I/O.
+  virtual Height get_offloaded_height() const { return 0; }
+  /// Like read_block(), but returns an offloaded block too if `object_copy_count` independent stores deliver it. That
+  /// can wait for the network for seconds.
+  virtual Result<OrderedBlockPtr> fetch_block(const BlockKey& key, size_t /*object_copy_count*/) const {
+    return read_block(key);
+  }
 };
 
 }  // namespace proofledger

@@ -20,11 +20,13 @@ bool RemoteReads::has_pending_reads() const {
 Result<Bytes> encode_block_part(const BlockStore& store, const BlockPart& part) {
   if (part.end == 0)
     return store.read_block(part.block).map([](const OrderedBlockPtr& block) { return encode(*block); });
-  return store.read_transactions(part.block, part.begin, part.end).map([](const auto& transactions) {
-    Writer writer;
-    write_packed_transactions(writer, transactions);
-    return std::move(writer).take_bytes();
-  });
+  return store.read_transactions(part.block, part.begin, part.end).map(encode_transaction_part);
+}
+
+Bytes encode_transaction_part(std::span<const Transaction> transactions) {
+  Writer writer;
+  write_packed_transactions(writer, transactions);
+  return std::move(writer).take_bytes();
 }
 
 }  // namespace proofledger

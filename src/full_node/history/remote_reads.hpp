@@ -16,8 +16,9 @@ struct BlockPart {
   auto operator<=>(const BlockPart&) const = default;
 };
 
-/// The parts of blocks that one query needs from other holders. A reader thread never waits for the network: it records
-/// the parts and fails, the protocol thread fetches them, and the query runs again. One thread uses it at a time.
+/// The parts of blocks that one query needs from other holders or from object stores. A reader thread never waits for
+/// the network: it records the parts and fails, the protocol thread fetches them, and the query runs again. One thread
+/// uses it at a time.
 class RemoteReads {
  public:
   struct Read {
@@ -40,7 +41,7 @@ class RemoteReads {
       if (auto result = verify(*read.data)) return result;
       read.data.reset();
     }
-    return make_error("not_found", "no other holder has delivered block {}", part.block.height);
+    return make_error("not_found", "no other holder or store has delivered block {}", part.block.height);
   }
 
   Result<OrderedBlockPtr> read_block(const BlockKey& key);
@@ -54,5 +55,7 @@ using RemoteReadsPtr = std::shared_ptr<RemoteReads>;
 
 /// Returns the data of a remote read of `part`, which must be within its block. Fails like `store`. Blocking.
 Result<Bytes> encode_block_part(const BlockStore& store, const BlockPart& part);
+/// Returns the data of a remote read whose part has `transactions`.
+Bytes encode_transaction_part(std::span<const Transaction> transactions);
 
 }  // namespace proofledger

@@ -1,5 +1,5 @@
 add_module(producer proofledger_availability proofledger_consensus proofledger_ingress proofledger_node proofledger_proving
-  proofledger_explorer proofledger_http_api proofledger_replication)
+  proofledger_explorer proofledger_http_api proofledger_objects proofledger_replication)
 
 add_executable(proofledger-producer main.cpp)
 target_link_libraries(proofledger-producer PRIVATE allocator proofledger_producer)

@@ -2,27 +2,34 @@
 
 #include "access/token_registry.hpp"
 #include "net/host.hpp"
+#include "objects/s3_store.hpp"
 #include "producer/ledger_daemon.hpp"
 
 namespace proofledger {
 namespace {
 
-void complete_options(const NodeEnvironment& environment, ProducerOptions& options) {
+Status complete_options(const NodeEnvironment& environment, ProducerOptions& options) {
   options.producer_index = environment.config.self.index;
   options.key_seed = environment.key_seed;
   options.data_directory = environment.config.data_directory;
   options.genesis_accounts_path = environment.config.genesis_accounts_file;
+  if (environment.config.object_stores_file.empty()) return {};
+  // A step that fails is repeated anyway. The attempts let most steps succeed while a store throttles.
+  constexpr unsigned attempt_count = 4;
+  return open_s3_stores(environment.config.object_stores_file, attempt_count).map([&](ObjectStores stores) {
+    options.object_stores = std::move(stores);
+  });
 }
 
 Status check_producer_inputs(const NodeEnvironment& environment, ProducerOptions& options) {
-  complete_options(environment, options);
+  PROOFLEDGER_RETURN_IF_ERROR(complete_options(environment, options));
   PROOFLEDGER_RETURN_IF_ERROR(load_token_registry(environment.config.token_registry_file));
   return Producer::check_options(get_native_file_system(), environment.chain, options);
 }
 
 Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnvironment& environment,
                                         ProducerOptions& options, std::optional<AccessPolicy>& access_policy) {
-  complete_options(environment, options);
+  PROOFLEDGER_RETURN_IF_ERROR(complete_options(environment, options));
   return create_ledger_daemon_node(runtime, environment, options.data_directory, access_policy,
                                    [&](OutcomeIndex& index) -> Result<std::unique_ptr<LedgerNode>> {
                                      return Producer::create(runtime, environment.chain, options, index);

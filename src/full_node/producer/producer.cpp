@@ -1,5 +1,6 @@
 #include "producer/producer.hpp"
 
+#include "objects/offloading_block_store.hpp"
 #include "producer/finality_evidence.hpp"
 #include "producer/producer_node.hpp"
 #include "producer/state_loader.hpp"
@@ -22,7 +23,25 @@ ProducerOptions limit_intervals(const Runtime& runtime, ProducerOptions options)
   return options;
 }
 
-Status validate_settings(const ProducerSettings& settings) {
+Status validate_offloading(const ProducerOptions& options) {
+  const uint64_t block_count = options.producer.objects.local_block_count;
+  if (block_count == 0) return {};
+  if (options.producer.unsharded_block_count != 0) {
+    return make_error(
+        "config_invalid",
+        "producer.local_block_count is {} and producer.unsharded_block_count is {}, expected one of them to be 0",
+        block_count, options.producer.unsharded_block_count);
+  }
+  const size_t domain_count = count_failure_domains(options.object_stores);
+  if (domain_count >= block_copy_count_min) return {};
+  return make_error(
+      "config_invalid",
+      "producer.local_block_count is {}, which needs stores in {} failure domains, but object_stores_file has {}",
+      block_count, block_copy_count_min, domain_count);
+}
+
+Status validate_settings(const ProducerOptions& options) {
+  const ProducerSettings& settings = options.producer;
   if (settings.merge_arity == 1 || settings.merge_arity > merge_child_count_max) {
     return make_error("config_invalid", "producer.merge_arity is {}, expected 0 or 2 to {}", settings.merge_arity,
                       merge_child_count_max);
@@ -37,7 +56,7 @@ Status validate_settings(const ProducerSettings& settings) {
         "producer.retention_block_count is {} and producer.unsharded_block_count is {}, expected one of them to be 0",
         settings.retention_block_count, settings.unsharded_block_count);
   }
-  return {};
+  return validate_offloading(options);
 }
 
 void warn_if_archives_are_missing(const Runtime& runtime, const ChainContext& chain, const ProducerSettings& settings) {
@@ -69,14 +88,12 @@ Status limit_pruned_height(FileSystem& file_system, const std::filesystem::path&
 }  // namespace
 
 Status Producer::check_options(FileSystem& file_system, const ChainContext& chain, const ProducerOptions& options) {
-  return validate_settings(options.producer).and_then([&] {
-    return check_genesis_accounts(file_system, chain, options);
-  });
+  return validate_settings(options).and_then([&] { return check_genesis_accounts(file_system, chain, options); });
 }
 
 Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const ChainContext& chain,
                                                    const ProducerOptions& options, OutcomeIndex& outcome_index) {
-  PROOFLEDGER_RETURN_IF_ERROR(validate_settings(options.producer));
+  PROOFLEDGER_RETURN_IF_ERROR(validate_settings(options));
   auto handover_store = HandoverStore::open(runtime.file_system, options.data_directory, chain);
   PROOFLEDGER_RETURN_IF_ERROR(handover_store);
   std::unique_ptr<HandoverStore> epochs = std::move(*handover_store);
@@ -96,6 +113,12 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
   PROOFLEDGER_RETURN_IF_ERROR(attach_finality_evidence(runtime.file_system, options.data_directory, chain.chain_id,
                                                        **block_store, outcome_index, **header_store));
+  if (!options.object_stores.empty()) {
+    block_store = OffloadingBlockStore::open(
+        {std::move(*block_store), options.object_stores, runtime.file_system, options.data_directory, chain.chain_id},
+        (*header_store)->get_last_header().height);
+    PROOFLEDGER_RETURN_IF_ERROR(block_store);
+  }
   // If the pruned height has fallen, queries would take the index's missing rows for an absence of transactions.
   outcome_index.discard_if_pruned_above((*header_store)->get_pruned_height());
   auto state = load_ledger_state(runtime, *epochs, options, **header_store, PageCheck::none);

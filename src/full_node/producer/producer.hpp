@@ -2,6 +2,7 @@
 
 #include "chain/epoch_source.hpp"
 #include "consensus/settings.hpp"
+#include "objects/object_store.hpp"
 #include "producer/settings.hpp"
 #include "sessions/client_service.hpp"
 
@@ -16,6 +17,7 @@ struct ProducerOptions {
   ProducerSettings producer;
   ConsensusSettings consensus;
   IngressSettings ingress;
+  ObjectStores object_stores;
 };
 
 /// A node that has the ledger and serves clients.

@@ -39,19 +39,14 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                     [this](OrderedBlockPtr block, const ProofRange& range) {
                       sequencer_.get_exchange().report_invalid_batches(std::move(block), range.begin, range.end);
                     }}),
-      queries_(
-          {.context = context_,
-           .genesis_chain = chain,
-           .options = options_,
-           .replica = replica_,
-           .guard = *this,
-           .sink = sequencer_,
-           .repair_block = [this](Height height) { recovery_.check_block(height); },
-           .fetch_remote_reads =
-               options_.producer.unsharded_block_count == 0
-                   ? FetchRemoteReads()
-                   : [this](RemoteReadsPtr reads,
-                            Callback on_done) { recovery_.fetch_remote_reads(std::move(reads), std::move(on_done)); }}),
+      queries_({.context = context_,
+                .genesis_chain = chain,
+                .options = options_,
+                .replica = replica_,
+                .guard = *this,
+                .sink = sequencer_,
+                .repair_block = [this](Height height) { recovery_.check_block(height); },
+                .fetch_remote_reads = select_remote_reader()}),
       storage_({.context = context_,
                 .options = options_,
                 .replica = replica_,
@@ -85,6 +80,13 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
     if (replica_.has_all_final_blocks()) holder_.restore_forks();
     queries_.check_reported_conflicts();
   });
+}
+
+FetchRemoteReads ProducerNode::select_remote_reader() {
+  if (options_.producer.unsharded_block_count == 0 && options_.object_stores.empty()) return {};
+  return [this](RemoteReadsPtr reads, Callback on_done) {
+    storage_.fetch_remote_reads(std::move(reads), std::move(on_done));
+  };
 }
 
 void ProducerNode::request_update() {

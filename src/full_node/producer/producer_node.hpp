@@ -95,6 +95,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
 
   FinalBlockImporter::Host make_import_host();
   bool removes_needed_copies(const MembershipDelta& delta) const;
+  /// Returns null if this holder is configured to have every block on its disk.
+  FetchRemoteReads select_remote_reader();
   void connect_peers() const;
   Status handle_ordering_message(uint32_t sender_index, ByteSpan message);
   Status dispatch_ordering_message(uint32_t sender_index, OrderingMessage message);

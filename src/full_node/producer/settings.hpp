@@ -4,6 +4,7 @@
 
 #include "base/time.hpp"
 #include "history/block_store.hpp"
+#include "objects/settings.hpp"
 
 namespace proofledger {
 
@@ -56,6 +57,7 @@ struct ProducerSettings {
   /// with over 8 holders, once backups come from an archive or a producer that leaves it off. See
   /// journal/decisions/storage/sharding.md.
   uint64_t unsharded_block_count = 0;
+  ObjectSettings objects;
   /// Accepts the removal of holders however few copies of old blocks remain. It is off because that can lose history.
   /// Turn it on only to remove a holder whose copies cannot be restored. See journal/decisions/ordering/custody.md.
   bool allows_copy_loss = false;
@@ -95,6 +97,7 @@ struct ProducerSettings {
     visit("retention_block_count", retention_block_count);
     visit("retention_archive_count", retention_archive_count);
     visit("unsharded_block_count", unsharded_block_count);
+    objects.visit_settings(visit);
     visit("allows_copy_loss", allows_copy_loss);
   }
 };

@@ -1,5 +1,6 @@
 #include "producer/storage_service.hpp"
 
+#include "objects/object_service.hpp"
 #include "producer/state_loader.hpp"
 
 namespace proofledger {
@@ -39,7 +40,29 @@ StorageService::StorageService(Dependencies dependencies)
                  .custody_check_interval = settings_.custody_check_interval,
                  .retention = {settings_.retention_block_count, settings_.retention_archive_count,
                                settings_.block_segment_height_count},
-                 .unsharded_block_count = settings_.unsharded_block_count}) {}
+                 .unsharded_block_count = settings_.unsharded_block_count}) {
+  auto* block_store = dynamic_cast<OffloadingBlockStore*>(stores_.block_store.get());
+  if (block_store == nullptr) return;
+  const auto get_final_state = [this]() -> ObjectService::FinalState {
+    const Pipeline& pipeline = replica_.get_pipeline();
+    if (!pipeline.has_state() || pipeline.is_replacing_state()) return {};
+    return {pipeline.get_finalized_height(), pipeline.get_executor().get_finalized_registry().get_generation(),
+            recovery_.get_served_height()};
+  };
+  objects_ = std::make_unique<ObjectService>(
+      ObjectService::Dependencies{.runtime = context_.runtime,
+                                  .settings = settings_.objects,
+                                  .chain = {*stores_.header_store, *block_store, *stores_.epochs},
+                                  .snapshot_directory = get_snapshot_directory(dependencies_.options),
+                                  .get_final_state = get_final_state});
+}
+
+StorageService::~StorageService() = default;
+
+void StorageService::fetch_remote_reads(RemoteReadsPtr reads, Callback on_done) {
+  if (settings_.unsharded_block_count == 0) return objects_->fetch_reads(reads, std::move(on_done));
+  recovery_.fetch_remote_reads(std::move(reads), std::move(on_done));
+}
 
 void StorageService::handle_finalized(const CommittedBlockPtr& block) {
   recovery_.handle_finalized(block);
@@ -53,6 +76,9 @@ std::optional<Height> StorageService::find_final_height() const {
 
 void StorageService::add_status(NodeStatus& status, bool is_ready) const {
   recovery_.add_status(status);
+  // The alerts use these on every holder.
+  status.numbers["shipping_lag_ms"] = status.numbers["unrepaired_object_height"] = 0;
+  if (objects_) objects_->add_status(status);
   status.is_ready = is_ready && has_history();
   status.is_restoring_history = is_ready && !has_history();
   status.numbers["skipped_snapshots_total"] = snapshots_.get_skipped_count();

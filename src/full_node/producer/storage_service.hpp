@@ -6,7 +6,9 @@
 
 namespace proofledger {
 
-/// Maintains the files of a Replica: it writes snapshots, and runs the recovery of its state and history.
+class ObjectService;
+
+/// Maintains the files of a Replica: it writes snapshots, runs the recovery of its state and history, and ships them.
 class StorageService final : private RecoveryHost {
  public:
   struct Dependencies {
@@ -20,9 +22,12 @@ class StorageService final : private RecoveryHost {
   };
 
   explicit StorageService(Dependencies dependencies);
+  ~StorageService() override;
 
   /// Must follow QueryService::handle_finalized().
   void handle_finalized(const CommittedBlockPtr& block);
+  /// A sharding holder asks the other holders, and any other its object stores.
+  void fetch_remote_reads(RemoteReadsPtr reads, Callback on_done);
   RecoveryService& get_recovery() { return recovery_; }
   const RecoveryService& get_recovery() const { return recovery_; }
   bool has_history() const { return recovery_.get_history_state() == HistoryState::complete; }
@@ -55,6 +60,8 @@ class StorageService final : private RecoveryHost {
   ClientService& clients_ = dependencies_.clients;
   SnapshotTaker snapshots_;
   RecoveryService recovery_;
+  /// Null without object stores.
+  std::unique_ptr<ObjectService> objects_;
 };
 
 }  // namespace proofledger

@@ -100,7 +100,7 @@ Height BlockInventory::get_pruned_height() const {
 void BlockInventory::update() {
   context_.block_store.set_finalized_height(context_.pipeline.get_finalized_height());
   const Height pruned_height = get_pruned_height();
-  missing_heights_ -= HeightInterval(0, pruned_height + 1);
+  missing_heights_ -= HeightInterval(0, std::max(pruned_height, context_.block_store.get_offloaded_height()) + 1);
   checked_height_ = std::max(checked_height_, pruned_height);
   if (is_in_job_) return;
   if (!is_checked()) {
@@ -171,8 +171,9 @@ void BlockInventory::mark_missing(Height height) {
 }
 
 void BlockInventory::mark_missing(const HeightSet& heights) {
-  missing_heights_ += heights - optional_heights_;
-  omitted_heights_ += heights & optional_heights_;
+  const HeightSet local_heights = heights - HeightInterval(0, context_.block_store.get_offloaded_height() + 1);
+  missing_heights_ += local_heights - optional_heights_;
+  omitted_heights_ += local_heights & optional_heights_;
 }
 
 void BlockInventory::mark_stored(Height height) {

@@ -24,7 +24,8 @@ class BlockInventory {
 
   /// Returns true if every final height was compared with the listing.
   bool is_checked() const { return checked_height_ >= context_.pipeline.get_finalized_height(); }
-  /// A block that is not stored is omitted if its height is optional, and otherwise missing.
+  /// A block that is not stored is omitted if its height is optional, and otherwise missing. An offloaded
+  /// block counts as stored.
   bool is_missing(Height height) const { return boost::icl::contains(missing_heights_, height); }
   bool is_stored(Height height) const { return !is_missing(height) && !boost::icl::contains(omitted_heights_, height); }
   const HeightSet& get_missing_heights() const { return missing_heights_; }

@@ -28,7 +28,9 @@ HeightSet BlockRestorer::get_needed_heights() const {
 }
 
 void BlockRestorer::check_block(Height height) {
-  if (height == 0 || height > context_.pipeline.get_finalized_height() || !inventory_.is_stored(height)) return;
+  if (height <= context_.block_store.get_offloaded_height() || height > context_.pipeline.get_finalized_height() ||
+      !inventory_.is_stored(height))
+    return;
   if (repairs_.size() < repair_count_max) repairs_.try_emplace(height, Repair{context_.holder.get_time()});
 }
 
@@ -101,7 +103,8 @@ bool BlockRestorer::update_repair(Height height, Repair& repair) {
     return false;
   }
   const TimePoint now = context_.holder.get_time();
-  if (height <= std::max(context_.expiring_height, context_.header_store.get_pruned_height()) ||
+  if (height <= std::max({context_.expiring_height, context_.header_store.get_pruned_height(),
+                          context_.block_store.get_offloaded_height()}) ||
       boost::icl::contains(inventory_.get_omitted_heights(), height) ||
       (now >= repair.start_time + probe_timeout && boost::icl::contains(unobtainable_heights_, height))) {
     return repair.key && !fetcher_.cancel_repair(*repair.key);

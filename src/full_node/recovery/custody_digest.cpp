@@ -16,7 +16,8 @@ Result<CustodyDigest> compute_custody_digest(const RecoveryContext& context, con
     const auto header = context.header_store.read_header(height);
     PROOFLEDGER_RETURN_IF_ERROR(header);
     const BlockKey key{height, header->ordering_id};
-    if (const auto block = context.block_store.read_block(key)) {
+    // All holders may use the same object stores, so each answer must stand for three copies by itself.
+    if (const auto block = context.block_store.fetch_block(key, block_copy_count_min)) {
       result.digest = hash_values(domain, result.digest, *header, **block);
       result.stored_heights.push_back(height);
     } else if (block.error().code == "io_error") {

@@ -15,6 +15,7 @@ constexpr Duration replay_delay = 10s;
 /// A holder that claims results, and has delivered none in this time, no longer delays their recomputation.
 constexpr Duration silent_source_timeout = 5s;
 constexpr Duration retry_delay = 20ms;
+constexpr Duration object_retry_delay = 1s;
 constexpr Duration results_timeout = 250ms;
 constexpr uint32_t results_timeout_factor_max = 16;
 /// Scrubbing reads 100,000 transactions, or 15 MB, each second.
@@ -42,7 +43,8 @@ HistoryCursor::HistoryCursor(RecoveryContext& context, BlockInventory& inventory
       restorer_(restorer),
       is_unrecoverable_(std::move(is_unrecoverable)),
       has_results_source_(std::move(has_results_source)),
-      queue_(context.holder.runtime.scheduler.create_job_queue("history", 2)),
+      queue_(context.holder.runtime.scheduler.create_job_queue(
+          "history", context.block_store.has_object_stores() ? backfill_window_size : 2)),
       discard_count_(context.outcome_index.get_discard_count()),
       queued_height_(context.outcome_index.get_indexed_height()),
       results_sources_(context.holder),
@@ -109,7 +111,8 @@ void HistoryCursor::update() {
     const Slot::State state = entry.second.state;
     if (entry.first <= pruned_height) return state != Slot::State::in_job;
     if (entry.first > queued_height_ || state == Slot::State::in_job) return false;
-    return state != Slot::State::unread || !inventory_.is_stored(entry.first);
+    return state != Slot::State::unread || !inventory_.is_stored(entry.first) ||
+           entry.first <= context_.block_store.get_offloaded_height();
   });
   add_backfill_slots();
   add_scrub_slots();
@@ -162,7 +165,9 @@ void HistoryCursor::add_scrub_slots() {
   if (context_.pipeline.get_finalized_height() < queued_height_) return;
   bool may_start_pass = scrub_cursor_.get_remaining_count() == 0 && count_scrub_slots() == 0;
   if (std::exchange(has_started_scrubbing_, true) && may_start_pass) is_verified_ = true;
-  const Height pruned_height = context_.header_store.get_pruned_height();
+  // The ObjectService scrubs the offloaded blocks.
+  const Height pruned_height =
+      std::max(context_.header_store.get_pruned_height(), context_.block_store.get_offloaded_height());
   while (context_.holder.get_time() >= next_scrub_time_ && count_scrub_slots() < scrub_window_size) {
     if (!std::exchange(may_start_pass, false) && scrub_cursor_.get_remaining_count() == 0) return;
     const auto height = scrub_cursor_.take_height(pruned_height, queued_height_);
@@ -193,7 +198,7 @@ void HistoryCursor::read_block(Height height, Slot& slot) {
       queue_,
       [this, height]() -> Content {
         return context_.header_store.read_header(height).map([&](const BlockHeader& header) {
-          return std::pair(header, context_.block_store.read_block({height, header.ordering_id}));
+          return std::pair(header, context_.block_store.fetch_block({height, header.ordering_id}, 1));
         });
       },
       [this, height, &slot](const Content& content) {
@@ -206,7 +211,8 @@ void HistoryCursor::read_block(Height height, Slot& slot) {
           context_.holder.runtime.logger.warn("repairing block {}: {}", height, content->second.error().message);
         }
         slot.state = Slot::State::unread;
-        slot.next_time = context_.holder.get_time() + retry_delay;
+        const bool is_offloaded = content && height <= context_.block_store.get_offloaded_height();
+        slot.next_time = context_.holder.get_time() + (is_offloaded ? object_retry_delay : retry_delay);
         inventory_.mark_missing(height);
       });
 }

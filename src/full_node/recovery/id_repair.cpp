@@ -140,7 +140,7 @@ void IdRepair::finish_source() {
 
 std::vector<IdChange> IdRepair::read_id_changes(Height height) const {
   const auto ordered = context_.header_store.read_header(height).and_then(
-      [&](const BlockHeader& header) { return context_.block_store.read_block({height, header.ordering_id}); });
+      [&](const BlockHeader& header) { return context_.block_store.fetch_block({height, header.ordering_id}, 1); });
   const std::optional<BlockResults> results = ordered ? context_.outcome_index.find_results(height) : std::nullopt;
   return results ? list_id_changes(*(*ordered)->block, *results) : std::vector<IdChange>();
 }

@@ -21,7 +21,7 @@ Result<std::optional<BlockResults>> ResultsReplayer::compute_results(Height heig
     const Height next_height = executor_->get_executed_height() + 1;
     const auto header = context_.header_store.read_header(next_height);
     PROOFLEDGER_RETURN_IF_ERROR(header);
-    const auto ordered = context_.block_store.read_block({next_height, header->ordering_id});
+    const auto ordered = context_.block_store.fetch_block({next_height, header->ordering_id}, 1);
     PROOFLEDGER_RETURN_IF_ERROR(ordered);
     const ExecutedBlockPtr executed = executor_->replay_block((*ordered)->block, header->next_membership_hash);
     store_ids(*executed);

@@ -23,6 +23,7 @@ struct TopLevelSettings {
   std::string data_directory;
   std::string start_id_file;
   std::string holder_token_file;
+  std::string object_stores_file;
   uint32_t replica_index = 0;
   std::string genesis_accounts_file;
   std::string http_address;
@@ -54,6 +55,7 @@ struct TopLevelSettings {
     visit("log_file", log_file);
     visit("network_thread_count", network_thread_count, 0, 64);
     if (expected_role == NodeRole::validator) visit("start_id_file", start_id_file);
+    if (expected_role == NodeRole::producer) visit("object_stores_file", object_stores_file);
     if (expected_role == NodeRole::replica) {
       visit("holder_token_file", holder_token_file);
       visit("replica_index", replica_index, 0, unadmitted_index - 1);
@@ -168,6 +170,7 @@ Result<NodeConfig> convert_document(toml::table document, const std::filesystem:
       .data_directory = directory / values.data_directory,
       .start_id_file = resolve_optional(values.start_id_file),
       .holder_token_file = resolve_optional(values.holder_token_file),
+      .object_stores_file = resolve_optional(values.object_stores_file),
       .genesis_accounts_file = serves_clients(role) ? directory / values.genesis_accounts_file : "",
       .http_address = values.http_address,
       .token_registry_file = resolve_optional(values.token_registry_file),

@@ -33,6 +33,8 @@ struct NodeConfig {
   std::filesystem::path start_id_file;
   /// Replicas only, and empty if the file does not set it.
   std::filesystem::path holder_token_file;
+  /// Producers only, and empty if the file does not set it. See docs/operate/object-storage.md.
+  std::filesystem::path object_stores_file;
   /// Producers and replicas only.
   std::filesystem::path genesis_accounts_file;
   std::string http_address;

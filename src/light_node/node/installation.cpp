@@ -52,6 +52,10 @@ constexpr std::array file_keys{
             .source = &NodeConfig::holder_token_file,
             .installed_name = "holder.token",
             .is_secret = true},
+    FileKey{.name = "object_stores_file",
+            .source = &NodeConfig::object_stores_file,
+            .installed_name = "object-stores.toml",
+            .is_secret = true},
     FileKey{.name = "token_registry_file", .source = &NodeConfig::token_registry_file, .installed_name = "tokens.json"},
     // The certificate's file may contain the key too.
     FileKey{.name = "tls_certificate_file",

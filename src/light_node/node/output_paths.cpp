@@ -120,6 +120,7 @@ Status check_output_conflicts(const NodeConfig& config, const fs::path& config_f
                                          {"genesis_file", config.genesis_file},
                                          {"genesis_accounts_file", config.genesis_accounts_file},
                                          {"holder_token_file", config.holder_token_file},
+                                         {"object_stores_file", config.object_stores_file},
                                          {"token_registry_file", config.token_registry_file},
                                          {"tls_certificate_file", config.tls_certificate_file},
                                          {"tls_key_file", config.tls_key_file}};

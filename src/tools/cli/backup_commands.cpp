@@ -1,7 +1,9 @@
-#include "backup/backup.hpp"
+#include "backup/download.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
 #include "deployment/cluster.hpp"
+#include "files/key_file.hpp"
+#include "objects/s3_store.hpp"
 
 namespace proofledger {
 namespace {
@@ -23,6 +25,13 @@ struct RestoreOptions {
   NodeSelection node;
   std::filesystem::path backup_directory;
   bool is_verifying_only = false;
+};
+
+struct DownloadCommandOptions {
+  std::filesystem::path stores_file;
+  std::filesystem::path genesis_file;
+  std::string head;
+  DownloadOptions download{.on_warning = print_progress};
 };
 
 void add_node_options(CLI::App& command, NodeSelection& node) {
@@ -73,6 +82,7 @@ CommandOutput summarize_backup(const BackupReport& report) {
                {"final_height", inventory.final_height},
                {"epoch", inventory.epoch},
                {"pruned_height", inventory.pruned_height},
+               {"offloaded_height", inventory.offloaded_height},
                {"snapshot_height", inventory.snapshot_height},
                {"unknown_role", inventory.is_role_unknown},
                {"missing_snapshot", inventory.is_snapshot_missing},
@@ -109,6 +119,49 @@ Result<CommandOutput> run_restore(const RestoreOptions& options) {
       .map(summarize_backup);
 }
 
+Result<CommandOutput> run_download(DownloadCommandOptions options) {
+  options.download.head = parse_header_name(options.head);
+  if (!options.head.empty() && !options.download.head)
+    return make_error(usage_error_code, "--head is {}, expected HEIGHT-HEADER_HASH", options.head);
+  const auto chain = load_genesis_file(options.genesis_file);
+  PROOFLEDGER_RETURN_IF_ERROR(chain);
+  // The delays between them add up to 13 s.
+  constexpr unsigned attempt_count = 8;
+  const auto stores = open_s3_stores(options.stores_file, attempt_count);
+  PROOFLEDGER_RETURN_IF_ERROR(stores);
+  return download_backup(*stores, *chain, options.download).map([](const DownloadReport& report) {
+    CommandOutput output = summarize_backup(report.backup);
+    output.json["last_block_height"] = report.last_header.height;
+    output.json["last_block_timestamp_ms"] = report.last_header.timestamp_ms;
+    output.json["head"] = format_header_name(report.branch.run_names.back());
+    boost::json::array& heads = output.json["other_heads"].emplace_array();
+    for (const ChainHead& head : report.branch.other_heads)
+      heads.push_back(boost::json::object{{"head", format_header_name(head.name)}, {"generation", head.generation}});
+    return output;
+  });
+}
+
+void add_download_command(CommandLine& command_line) {
+  const auto options = std::make_shared<DownloadCommandOptions>();
+  CLI::App& command = command_line.add_command(command_line.get_root(), "download",
+                                               "Build a holder's backup from the history in object stores",
+                                               [options] { return run_download(*options); });
+  command.add_option("--object-stores", options->stores_file, "The stores, as in a holder's object_stores_file")
+      ->required()
+      ->type_name("FILE");
+  command.add_option("--genesis", options->genesis_file, "The chain's genesis")->required()->type_name("FILE");
+  command.add_option("--output", options->download.output_directory, "A new directory for the backup")
+      ->required()
+      ->type_name("DIR");
+  command.add_option("--height", options->download.height, "The last block to include (default: the newest)")
+      ->transform(make_decimal_range(1, INT64_MAX))
+      ->type_name("N");
+  command.add_option("--head", options->head, "The last header of the branch to follow (default: the newest)")
+      ->type_name("HEIGHT-HASH");
+  command.add_flag("--skip-old-blocks", options->download.skips_old_blocks,
+                   "Leave the blocks below the snapshot in the stores");
+}
+
 }  // namespace
 
 void add_backup_commands(CommandLine& command_line) {
@@ -137,6 +190,7 @@ void add_backup_commands(CommandLine& command_line) {
   add_node_options(restore, restore_options->node);
   restore.add_flag("--verify-only", restore_options->is_verifying_only,
                    "Check every file of the backup, and write nothing");
+  add_download_command(command_line);
 }
 
 }  // namespace proofledger

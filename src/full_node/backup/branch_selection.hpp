@@ -1,0 +1,21 @@
+#pragma once
+
+#include "objects/object_layout.hpp"
+
+namespace proofledger {
+
+/// One line of descent among the objects of a chain id. Each restore that loses blocks starts another.
+struct Branch {
+  /// The names of its header runs, ascending from the child of the genesis.
+  std::vector<HeaderName> run_names;
+  /// The heads that are not on it, by descending generation and height.
+  std::vector<ChainHead> other_heads;
+};
+
+/// Follows the hashes of the headers from `head` to the genesis. Without `head`, it takes the highest head of the
+/// highest generation, and fails with "history_forked" if another head of that generation is not its ancestor. Every
+/// store must then answer, because any may have the newest head. Fails with "history_missing" if there is none.
+/// Blocking.
+Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& chain, std::optional<HeaderName> head);
+
+}  // namespace proofledger

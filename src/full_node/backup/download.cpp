@@ -1,0 +1,222 @@
+#include "backup/download.hpp"
+
+#include "backup/file_copy.hpp"
+#include "chain/epoch_history.hpp"
+#include "history/snapshot.hpp"
+#include "ids/id_page_file.hpp"
+#include "membership/handover_store.hpp"
+#include "net/host.hpp"
+#include "node/directory_identity.hpp"
+#include "objects/block_shipper.hpp"
+#include "objects/object_reads.hpp"
+#include "objects/offloaded_height_file.hpp"
+#include "storage/finality_copy.hpp"
+
+namespace proofledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Download {
+ public:
+  Download(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain, const DownloadOptions& options)
+      : stores_(stores), chain_(*chain), options_(options), epochs_(chain) {}
+
+  /// Writes the data directory, and returns the header of its last block.
+  Result<BlockHeader> write_data_directory(const Branch& branch) && {
+    auto header_store = HeaderStore::open(file_system_, directory_ / "headers", chain_);
+    PROOFLEDGER_RETURN_IF_ERROR(header_store);
+    header_store_ = std::move(*header_store);
+    PROOFLEDGER_RETURN_IF_ERROR(download_headers(branch));
+    const Result<Height> snapshot_height = download_newest_snapshot();
+    PROOFLEDGER_RETURN_IF_ERROR(snapshot_height);
+    const Height offloaded_height = options_.skips_old_blocks ? round_down_to_object_segment(*snapshot_height) : 0;
+    if (offloaded_height != 0) write_offloaded_height(file_system_, directory_, chain_.chain_id, offloaded_height);
+    PROOFLEDGER_RETURN_IF_ERROR(download_blocks(offloaded_height + 1));
+    const auto finality_copy = FinalityCopyFile::open(file_system_, directory_, chain_.chain_id, get_final_height());
+    PROOFLEDGER_RETURN_IF_ERROR(finality_copy);
+    if (last_certificate_) (*finality_copy)->write_certificate(*last_certificate_);
+    (*finality_copy)->sync();
+    store_directory_identity(file_system_, directory_, chain_.chain_id, NodeRole::producer);
+    return read_header(get_last_height());
+  }
+
+ private:
+  Height get_final_height() const { return header_store_->get_last_header().height; }
+  Height get_last_height() const { return get_final_height() + tail_headers_.size(); }
+
+  Result<BlockHeader> read_header(Height height) const {
+    if (height <= get_final_height()) return header_store_->read_header(height);
+    return tail_headers_[height - get_final_height() - 1];
+  }
+
+  Result<HeaderRun> verify_run(ByteSpan content, const HeaderName& name, Height parent_height) {
+    auto run = decode_header_run(content, name);
+    PROOFLEDGER_RETURN_IF_ERROR(run);
+    // Another holder's run of that name can start at another height.
+    if (run->get_parent_name().height > parent_height)
+      return make_error("object_damaged", "it starts above height {}", parent_height + 1);
+    std::erase_if(run->entries, [&](const CertifiedHeader& entry) { return entry.header.height <= parent_height; });
+    PROOFLEDGER_RETURN_IF_ERROR(epochs_.add_handovers(run->handovers));
+    const Status status = run_fallible_tasks(pool_, run->entries.size(), [&](size_t index) -> Status {
+      const auto& [header, certificate] = run->entries[index];
+      if (!certificate) return {};
+      PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage({{header}, *certificate}));
+      return epochs_.verify_certificate(*certificate);
+    });
+    PROOFLEDGER_RETURN_IF_ERROR(status);
+    return run;
+  }
+
+  Status download_headers(const Branch& branch) {
+    // Their certificate is yet to come.
+    std::vector<BlockHeader> headers;
+    const Height height_max = options_.height == 0 ? UINT64_MAX : options_.height;
+    for (const HeaderName& name : branch.run_names) {
+      const Height parent_height = get_final_height() + headers.size();
+      const auto run = read_any_copy(stores_, keys_.get_run_key(name),
+                                     [&](ByteSpan content) { return verify_run(content, name, parent_height); });
+      PROOFLEDGER_RETURN_IF_ERROR(run);
+      for (const auto& [header, certificate] : run->entries) {
+        headers.push_back(header);
+        if (!certificate) continue;
+        if (header.height > height_max) {
+          headers.resize(height_max - get_final_height());
+          tail_headers_ = std::move(headers);
+          return store_handovers();
+        }
+        header_store_->append({std::exchange(headers, {}), *certificate});
+        last_certificate_ = certificate;
+      }
+      if (get_final_height() == height_max) return store_handovers();
+    }
+    if (options_.height == 0 && get_final_height() != 0) return store_handovers();
+    return make_error("history_missing", "the last certified height in the stores is {}, expected at least {}",
+                      get_final_height(), std::max<Height>(options_.height, 1));
+  }
+
+  /// Makes the headers durable, with the hand-overs that they lead to.
+  Status store_handovers() {
+    header_store_->sync();
+    const auto store = HandoverStore::open(file_system_, directory_, chain_);
+    PROOFLEDGER_RETURN_IF_ERROR(store);
+    std::vector<Handover> handovers = epochs_.read_handovers(0, SIZE_MAX);
+    std::erase_if(handovers,
+                  [&](const Handover& handover) { return handover.finality.headers[0].height > get_final_height(); });
+    if (!handovers.empty()) PROOFLEDGER_RETURN_IF_ERROR((*store)->append(handovers));
+    const Hash membership_hash = header_store_->get_last_header().next_membership_hash;
+    if ((*store)->get_chain()->membership_hash == membership_hash) return {};
+    return make_error("object_damaged", "the headers lack the hand-over of epoch {}", handovers.size());
+  }
+
+  /// Returns the height of the newest intact snapshot on the branch, or 0.
+  Result<Height> download_newest_snapshot() {
+    std::set<HeaderName, std::greater<>> names;
+    for (const auto& store : stores_) {
+      const auto texts = store->list_objects(keys_.get_snapshot_prefix());
+      if (!texts) options_.on_warning(texts.error().message);
+      for (const std::string& text : texts.value_or(std::vector<std::string>())) {
+        if (const auto name = parse_header_name(text); name && name->height != 0) names.insert(*name);
+      }
+    }
+    const fs::path snapshot_directory = directory_ / "snapshots";
+    for (const HeaderName& name : names) {
+      if (name.height > get_final_height()) continue;
+      const auto header = read_header(name.height);
+      PROOFLEDGER_RETURN_IF_ERROR(header);
+      if (make_header_name(*header) != name) continue;
+      // Each store can have another holder's files of this snapshot.
+      for (const auto& store : stores_) {
+        const auto parts = read_verified_object(*store, keys_.get_snapshot_key(name), decode_object<SnapshotParts>);
+        if (!parts && parts.error().code == "not_found") continue;
+        const Status status = parts.and_then(
+            [&](const SnapshotParts& value) { return download_snapshot(value, snapshot_directory, name.height); });
+        if (status) return name.height;
+        options_.on_warning(fmt::format("skipping a snapshot of height {}: {}", name.height, status.error().message));
+        fs::remove_all(snapshot_directory);
+      }
+    }
+    return 0;
+  }
+
+  /// The holder that loads the snapshot compares its state root with the header.
+  Status download_snapshot(const SnapshotParts& parts, const fs::path& snapshot_directory, Height height) {
+    file_system_.create_directories(snapshot_directory);
+    const fs::path path = get_snapshot_path(snapshot_directory, height);
+    PROOFLEDGER_RETURN_IF_ERROR(download_file(parts.part_hashes, path));
+    for (const PageFileParts& file : parts.page_files) {
+      PROOFLEDGER_RETURN_IF_ERROR(
+          download_file(file.part_hashes, get_id_page_file_path(snapshot_directory, file.file_number)));
+    }
+    file_system_.sync_directory(snapshot_directory);
+    return read_snapshot(file_system_, path, [](std::span<const Account>) {}).map([](const SnapshotInfo&) {});
+  }
+
+  Status download_file(const std::vector<Hash>& part_hashes, const fs::path& path) {
+    const auto file = file_system_.open_file(path, OpenMode::read_write_create);
+    const auto download_part = [&](size_t index) {
+      return read_any_copy(stores_, keys_.get_part_key(part_hashes[index]), [&](ByteSpan content) -> Status {
+        if (hash_object_payload(content) != part_hashes[index])
+          return make_error("object_damaged", "its {} bytes do not have the hash in its key", content.size());
+        file->write_at(index * snapshot_part_size, content);
+        return {};
+      });
+    };
+    return run_fallible_tasks(pool_, part_hashes.size(), download_part).map([&] { file->sync(); });
+  }
+
+  Status download_blocks(Height first_height) {
+    const auto block_store = BlockStore::open(file_system_, directory_ / "blocks", chain_.chain_id);
+    PROOFLEDGER_RETURN_IF_ERROR(block_store);
+    for (; first_height <= get_last_height(); first_height += object_step_block_count) {
+      std::vector<OrderedBlockPtr> blocks(std::min(object_step_block_count, get_last_height() - first_height + 1));
+      const Status status = run_fallible_tasks(pool_, blocks.size(), [&](size_t index) -> Status {
+        const auto header = read_header(first_height + index);
+        PROOFLEDGER_RETURN_IF_ERROR(header);
+        const BlockKey key{header->height, header->ordering_id};
+        return read_any_copy(stores_, keys_.get_block_key(key),
+                             [&](ByteSpan content) { return decode_block_object(content, key); })
+            .map([&](OrderedBlockPtr block) { blocks[index] = std::move(block); });
+      });
+      PROOFLEDGER_RETURN_IF_ERROR(status);
+      (*block_store)->append_blocks(blocks);
+    }
+    return {};
+  }
+
+  const ObjectStores& stores_;
+  const ChainContext& chain_;
+  const DownloadOptions& options_;
+  const ObjectKeys keys_{chain_.chain_id};
+  FileSystem& file_system_ = get_native_file_system();
+  const fs::path directory_ = options_.output_directory / backup_data_name;
+  WorkerPool pool_{object_request_count_max};
+  EpochHistory epochs_;
+  std::unique_ptr<HeaderStore> header_store_;
+  std::optional<QuorumCertificate> last_certificate_;
+  /// The verified headers up to the chosen height whose certificate is above it. Only their blocks are stored, which
+  /// the recovery keeps.
+  std::vector<BlockHeader> tail_headers_;
+};
+
+}  // namespace
+
+Result<DownloadReport> download_backup(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain,
+                                       const DownloadOptions& options) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_output_is_empty(options.output_directory));
+  auto branch = select_branch(stores, *chain, options.head);
+  PROOFLEDGER_RETURN_IF_ERROR(branch);
+  create_output_directory(options.output_directory);
+  const auto last_header = Download(stores, chain, options).write_data_directory(*branch);
+  PROOFLEDGER_RETURN_IF_ERROR(last_header);
+  BackupReport report;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(options.output_directory)) {
+    if (entry.is_regular_file())
+      report.manifest[entry.path().lexically_relative(options.output_directory)] = hash_backup_file(entry.path());
+  }
+  report.inventory = read_backup_inventory(options.output_directory, report.manifest);
+  write_backup_manifest(get_native_file_system(), options.output_directory, report.manifest);
+  return DownloadReport{std::move(report), std::move(*branch), *last_header};
+}
+
+}  // namespace proofledger

@@ -1,0 +1,36 @@
+#pragma once
+
+// Builds a holder's backup from object stores, and trusts them for nothing but having the newest blocks. Blocking. File
+// system failures throw. See docs/operate/object-storage.md.
+
+#include "backup/backup.hpp"
+#include "backup/branch_selection.hpp"
+
+namespace proofledger {
+
+struct DownloadOptions {
+  /// It must be missing or empty.
+  std::filesystem::path output_directory;
+  /// The branch to download. By default, select_branch() takes the newest.
+  std::optional<HeaderName> head;
+  /// The last height to download; 0 for the last certified one.
+  Height height = 0;
+  /// Leaves the blocks below the snapshot in the stores, and marks them as offloaded.
+  bool skips_old_blocks = false;
+  /// Receives each problem that the download could work around.
+  std::function<void(std::string_view)> on_warning = [](std::string_view) {};
+};
+
+struct DownloadReport {
+  BackupReport backup;
+  Branch branch;
+  /// Of the last block. It exceeds the backup's final height if no certificate ends at it.
+  BlockHeader last_header;
+};
+
+/// Fails with "object_damaged" if no store has an intact copy of a needed block or header, with "history_missing" if
+/// the branch has no certified `options.height`, or like select_branch(). The output then has no manifest.
+Result<DownloadReport> download_backup(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain,
+                                       const DownloadOptions& options);
+
+}  // namespace proofledger

@@ -1,0 +1,167 @@
+#include "objects/block_shipper.hpp"
+
+#include "objects/object_reads.hpp"
+
+namespace proofledger {
+namespace {
+
+Error make_blocked_error(const Error& cause) {
+  return {"shipping_blocked", "this holder cannot read what the store lacks: " + cause.message};
+}
+
+}  // namespace
+
+Status run_fallible_tasks(WorkerPool& pool, size_t task_count, const std::function<Status(size_t)>& run_task) {
+  std::atomic<bool> has_failed = false;
+  Status first_failure;
+  pool.run_tasks(task_count, [&](size_t index) {
+    if (has_failed) return;
+    if (Status status = run_task(index); !status && !has_failed.exchange(true)) first_failure = std::move(status);
+  });
+  return first_failure;
+}
+
+BlockShipper::BlockShipper(const LocalChain& chain, ObjectStore& store, const std::string& head_name)
+    : chain_(chain), store_(store), head_key_(keys_.get_head_prefix() + head_name) {}
+
+Result<HeaderName> BlockShipper::read_header_name(Height height) const {
+  if (height == 0 || height != chain_.header_store.get_pruned_height())
+    return chain_.header_store.read_header(height).map(make_header_name).map_error(make_blocked_error);
+  return chain_.header_store.read_header(height + 1)
+      .map([&](const BlockHeader& child) { return HeaderName{height, child.parent_hash}; })
+      .map_error(make_blocked_error);
+}
+
+Result<bool> BlockShipper::has_run(const HeaderName& name) const {
+  return name.height == 0 ? true : store_.has_object(keys_.get_run_key(name));
+}
+
+Result<HeaderName> BlockShipper::find_shipped_segment(Height final_height) const {
+  Height low = round_down_to_object_segment(chain_.header_store.get_pruned_height());
+  Height high = std::max(low, round_down_to_object_segment(final_height));
+  // The newest segment comes first, because a holder with a new disk gets its oldest headers last.
+  for (Height height = high; low < high;
+       height = round_down_to_object_segment(low + ((high - low) / 2) + object_segment_height_count - 1)) {
+    const auto is_shipped = read_header_name(height).and_then(std::bind_front(&BlockShipper::has_run, this));
+    PROOFLEDGER_RETURN_IF_ERROR(is_shipped);
+    if (*is_shipped) {
+      low = height;
+    } else {
+      high = height - object_segment_height_count;
+    }
+  }
+  auto name = read_header_name(low);
+  const auto is_shipped = name.and_then(std::bind_front(&BlockShipper::has_run, this));
+  PROOFLEDGER_RETURN_IF_ERROR(is_shipped);
+  if (*is_shipped) return name;
+  return make_error("shipping_blocked", "the store lacks blocks up to height {}, which this holder has pruned", low);
+}
+
+Result<Height> BlockShipper::ship_next_blocks(Height final_height, uint64_t generation) {
+  // This also finds a bucket that was emptied, and shows whether an idle store is reachable.
+  const Result<bool> has_last_run = shipped_name_ ? has_run(*shipped_name_) : false;
+  PROOFLEDGER_RETURN_IF_ERROR(has_last_run);
+  if (!*has_last_run) {
+    const auto name = find_shipped_segment(final_height);
+    PROOFLEDGER_RETURN_IF_ERROR(name);
+    shipped_name_ = *name;
+    written_head_.name = {};
+  }
+  const Height last_height =
+      std::min({final_height, shipped_name_->height + object_step_block_count,
+                round_down_to_object_segment(shipped_name_->height) + object_segment_height_count});
+  if (last_height > shipped_name_->height) {
+    const Status status = read_header_name(last_height).and_then(std::bind_front(&BlockShipper::ship_run, this));
+    // Another holder may ship what this one lacks.
+    if (!status && status.error().code == "shipping_blocked") shipped_name_.reset();
+    PROOFLEDGER_RETURN_IF_ERROR(status);
+  }
+  const ChainHead head{std::max(generation, written_head_.generation), *shipped_name_};
+  if (head != written_head_ && head.name.height != 0) {
+    PROOFLEDGER_RETURN_IF_ERROR(write_object(head_key_, seal_object(encode(head))));
+    written_head_ = head;
+  }
+  return shipped_name_->height;
+}
+
+Status BlockShipper::ship_run(const HeaderName& last_name) {
+  const Result<bool> is_shipped = has_run(last_name);
+  PROOFLEDGER_RETURN_IF_ERROR(is_shipped);
+  if (!*is_shipped) {
+    const Height first_height = shipped_name_->height + 1;
+    const auto ship_block = [&](size_t index) -> Status {
+      const auto header = chain_.header_store.read_header(first_height + index).map_error(make_blocked_error);
+      PROOFLEDGER_RETURN_IF_ERROR(header);
+      const BlockKey key{header->height, header->ordering_id};
+      return store_.has_object(keys_.get_block_key(key)).and_then([&](bool has_block) {
+        return has_block ? Status() : upload_block(key);
+      });
+    };
+    PROOFLEDGER_RETURN_IF_ERROR(run_fallible_tasks(pool_, last_name.height - shipped_name_->height, ship_block));
+    PROOFLEDGER_RETURN_IF_ERROR(upload_run(first_height, last_name));
+  }
+  shipped_name_ = last_name;
+  return {};
+}
+
+Status BlockShipper::upload_block(const BlockKey& key) {
+  const auto block = chain_.block_store.fetch_block(key, 1).map_error(make_blocked_error);
+  PROOFLEDGER_RETURN_IF_ERROR(block);
+  return write_object(keys_.get_block_key(key), encode_block_object(**block));
+}
+
+Result<HeaderRun> BlockShipper::read_local_run(Height first_height, Height last_height) const {
+  HeaderRun run;
+  std::shared_ptr<const ChainContext> context;
+  for (Height height = first_height; height <= last_height;) {
+    const auto proof = chain_.header_store.read_finality_proof(height, 1);
+    PROOFLEDGER_RETURN_IF_ERROR(proof);
+    for (const BlockHeader& header : proof->headers) {
+      if (height++ > last_height) return run;
+      run.entries.push_back({header});
+      if (!context || context->membership.epoch != header.epoch) context = chain_.epochs.find_chain(header.epoch);
+      if (context && !is_last_of_epoch(*context, header)) continue;
+      const std::vector<Handover> handovers = chain_.epochs.read_handovers(header.epoch, 0);
+      if (!context || handovers.empty())
+        return make_error("not_found", "the hand-over for height {} is not stored yet", header.height);
+      run.handovers.push_back(handovers.front());
+    }
+    run.entries.back().certificate = proof->certificate;
+  }
+  return run;
+}
+
+Status BlockShipper::upload_run(Height first_height, const HeaderName& last_name) {
+  if (last_name.height % object_segment_height_count == 0)
+    first_height = last_name.height - object_segment_height_count + 1;
+  const auto run = read_local_run(first_height, last_name.height).map_error(make_blocked_error);
+  PROOFLEDGER_RETURN_IF_ERROR(run);
+  return write_object(keys_.get_run_key(last_name), seal_object(encode(*run)));
+}
+
+Status BlockShipper::write_object(const std::string& key, const Bytes& content) {
+  return store_.write_object(key, content).map([&] { uploaded_size_ += content.size(); });
+}
+
+Status BlockShipper::verify_or_repair(const std::function<Status()>& verify, const std::function<Status()>& upload) {
+  if (Status status = verify(); status || !is_object_damage(status.error())) return status;
+  return upload().and_then(verify).map([this] { ++repair_count_; });
+}
+
+Status BlockShipper::verify_height(Height height) {
+  const auto header = chain_.header_store.read_header(height);
+  PROOFLEDGER_RETURN_IF_ERROR(header);
+  const BlockKey key{height, header->ordering_id};
+  Status block_status =
+      verify_or_repair([&] { return read_block_object(store_, keys_, key).map([](const OrderedBlockPtr&) {}); },
+                       [&] { return upload_block(key); });
+  if (!block_status || height % object_segment_height_count != 0) return block_status;
+  const HeaderName name = make_header_name(*header);
+  const auto check_run = [&](ByteSpan content) {
+    return decode_header_run(content, name).map([](const HeaderRun&) {});
+  };
+  return verify_or_repair([&] { return read_verified_object(store_, keys_.get_run_key(name), check_run); },
+                          [&] { return upload_run(height, name); });
+}
+
+}  // namespace proofledger

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "base/parallel.hpp"
+#include "chain/epoch_source.hpp"
+#include "objects/offloading_block_store.hpp"
+#include "storage/header_store.hpp"
+
+namespace proofledger {
+
+/// The most blocks that one blocking step uploads or verifies, and the most requests that it has in flight.
+inline constexpr uint64_t object_step_block_count = 64;
+inline constexpr unsigned object_request_count_max = 16;
+
+/// The final chain of a holder.
+struct LocalChain {
+  const HeaderStore& header_store;
+  OffloadingBlockStore& block_store;
+  const EpochSource& epochs;
+};
+
+/// Runs the tasks on `pool`, and returns the first failure, after which it starts no further task.
+Status run_fallible_tasks(WorkerPool& pool, size_t task_count, const std::function<Status(size_t)>& run_task);
+
+/// Copies the final chain to one store, in order of height. It keeps no progress on disk: a header run in the store
+/// shows that everything before it was shipped. So any number of holders can ship to one store. Blocking.
+class BlockShipper {
+ public:
+  /// `head_name` must differ for each shipper that has ever written to `store`.
+  BlockShipper(const LocalChain& chain, ObjectStore& store, const std::string& head_name);
+
+  /// Ships the next blocks up to `final_height`, whose state has `generation`. Returns the height up to which the store
+  /// has the chain. Fails with "shipping_blocked" if this holder lacks what is next. One call at a time.
+  Result<Height> ship_next_blocks(Height final_height, uint64_t generation);
+  /// Reads back the block at the shipped `height`, and the run that ends a segment there. Replaces each if it is
+  /// missing or damaged, and reads it back again. Thread-safe.
+  Status verify_height(Height height);
+
+  uint64_t get_uploaded_size() const { return uploaded_size_; }
+  uint64_t get_repair_count() const { return repair_count_; }
+
+ private:
+  /// Also works for the pruned height.
+  Result<HeaderName> read_header_name(Height height) const;
+  Result<bool> has_run(const HeaderName& name) const;
+  /// Returns the last segment end, up to `final_height`, whose run the store has.
+  Result<HeaderName> find_shipped_segment(Height final_height) const;
+  Result<HeaderRun> read_local_run(Height first_height, Height last_height) const;
+  /// Ships the blocks after shipped_name_ up to `last_name`, and then their run.
+  Status ship_run(const HeaderName& last_name);
+  Status upload_block(const BlockKey& key);
+  /// Uploads the run that ends at `last_name`. It starts at `first_height` unless it ends a segment.
+  Status upload_run(Height first_height, const HeaderName& last_name);
+  Status write_object(const std::string& key, const Bytes& content);
+  Status verify_or_repair(const std::function<Status()>& verify, const std::function<Status()>& upload);
+
+  const LocalChain chain_;
+  const ObjectKeys& keys_ = chain_.block_store.get_keys();
+  ObjectStore& store_;
+  const std::string head_key_;
+  WorkerPool pool_{object_request_count_max};
+  std::optional<HeaderName> shipped_name_;
+  ChainHead written_head_;
+  std::atomic<uint64_t> uploaded_size_ = 0;
+  std::atomic<uint64_t> repair_count_ = 0;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,1 @@
+add_module_tests(objects proofledger_backup proofledger_net test_support)

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "objects/object_store.hpp"
+
+namespace proofledger {
+
+/// The public fields may be used while no other thread does.
+class MemoryObjectStore final : public ObjectStore {
+ public:
+  explicit MemoryObjectStore(uint32_t domain) : failure_domain(domain), name_(fmt::format("store-{}", domain)) {}
+
+  const std::string& get_name() const override { return name_; }
+  uint32_t get_failure_domain() const override { return failure_domain; }
+  bool is_reachable() const override { return !is_down; }
+
+  Result<bool> has_object(const std::string& key) override {
+    const std::lock_guard lock(mutex_);
+    return check_availability().map([&] { return objects.contains(key); });
+  }
+
+  Result<Bytes> read_object(const std::string& key, std::optional<ByteRange> range) override {
+    const std::lock_guard lock(mutex_);
+    PROOFLEDGER_RETURN_IF_ERROR(check_availability());
+    if (!objects.contains(key)) return make_error("not_found", "{} lacks {}", name_, key);
+    const ByteSpan content = objects[key];
+    if (!range) return objects[key];
+    if (range->offset + range->size > content.size()) return make_error("object_damaged", "{} is too short", key);
+    const ByteSpan part = content.subspan(range->offset, range->size);
+    return Bytes(part.begin(), part.end());
+  }
+
+  Status write_object(const std::string& key, ByteSpan content) override {
+    const std::lock_guard lock(mutex_);
+    PROOFLEDGER_RETURN_IF_ERROR(check_availability());
+    if (remaining_write_count == 0) return make_error("object_store_failed", "{} refuses writes", name_);
+    --remaining_write_count;
+    if (!discards_writes) objects[key].assign(content.begin(), content.end());
+    return {};
+  }
+
+  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+    const std::lock_guard lock(mutex_);
+    std::vector<std::string> names;
+    for (const auto& [key, content] : objects) {
+      if (key.starts_with(prefix)) names.push_back(key.substr(prefix.size()));
+    }
+    return check_availability().map([&] { return names; });
+  }
+
+  std::map<std::string, Bytes> objects;
+  uint32_t failure_domain;
+  bool is_down = false;
+  bool discards_writes = false;
+  uint64_t remaining_write_count = UINT64_MAX;
+
+ private:
+  Status check_availability() const {
+    if (is_down) return make_error("object_store_failed", "{} is down", name_);
+    return {};
+  }
+
+  std::string name_;
+  std::mutex mutex_;
+};
+
+}  // namespace proofledger
