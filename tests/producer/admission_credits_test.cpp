@@ -152,6 +152,32 @@ TEST(LaneShareTest, BusyLanesGetEqualSharesAndIdleLanesNone) {
   EXPECT_NEAR(compute_limit({10'000, 0, 0, 0}) / equal_limit, 4, 0.01);
 }
 
+TEST(LaneShareTest, SurvivingLaneTakesTheLoadAndTheResendsOfAFailedOne) {
+  const auto count_credits_in_stall = [](AdmissionCredits::LaneSet failed_lanes) {
+    AdmissionCredits credits(find_proof_profile("dev").value(), 400ms, 0);
+    AdmissionCredits::Sample sample{.block_interval = 50ms, .lane_count = 2, .prover_thread_count = 200};
+    TimePoint now{1h};
+    // Each lane has 10,000 transactions a second.
+    for (int index = 0; index < 100; ++index) {
+      sample.stages.fill({.pending_count = 500, .completed_count = 2 * sample.appended_count});
+      sample.appended_count += 500;
+      for (const uint32_t lane_index : {0, 1}) credits.record_executed_batch(lane_index, 500);
+      credits.add_sample(now += 50ms, sample);
+    }
+    sample.failed_lanes = failed_lanes;
+    const uint64_t initial_count = sample.appended_count;
+    for (int index = 0; index < 20; ++index) {
+      const uint64_t count = index < 10 ? 500 : credits.get_appended_limit() - sample.appended_count;
+      sample.appended_count += count;
+      for (AdmissionCredits::StageCounts& stage : sample.stages) stage.pending_count += count;
+      credits.add_sample(now += 50ms, sample);
+    }
+    return sample.appended_count - initial_count;
+  };
+  EXPECT_LE(count_credits_in_stall({}), 12'000);
+  EXPECT_GE(count_credits_in_stall(0b10), 25'000);
+}
+
 TEST_P(AdmissionCreditsTest, FixedDelayAboveTheTargetIsLearnedUnderALightLoad) {
   ModelledCluster cluster{.stage = GetParam(), .capacity = 100'000, .fixed_delay = 800ms};
   cluster.run_load(100, 15s);

@@ -13,6 +13,11 @@ namespace {
 constexpr double link_queue_fraction = 0.1;
 constexpr double disk_queue_fraction = 0.4;
 constexpr double proving_queue_fraction = 0.625;
+/// A saturated resource completes its work steadily, with at most this jitter. More comes from stalled hosts, whose
+/// delays pacing does not shorten, so a stage's target grows by a multiple of the excess. See
+/// journal/decisions/ordering/admission-jitter.md.
+constexpr Duration saturated_jitter_max = 10ms;
+constexpr double jitter_factor = 10;
 /// The delay allows for the proof of one block, as this many transfers and merged children in sequence.
 constexpr int sequential_proof_step_count = 64;
 /// A lane may always have this many unproven transactions.
@@ -25,6 +30,8 @@ constexpr double burst_interval_count = 3;
 /// for this multiple of queue_delay_max, and for as long as the stages then complete more.
 constexpr double stall_delay_factor = 6;
 constexpr double earlier_rate_factor = 1.1;
+/// The clients of a failed lane resend at once what they submitted within this multiple of queue_delay_max.
+constexpr double resend_delay_factor = 3;
 
 }  // namespace
 
@@ -44,7 +51,7 @@ void AdmissionCredits::add_sample(TimePoint now, const Sample& sample) {
   const Seconds elapsed_time = now - std::exchange(sample_time_, now);
   update_meters(now, sample);
   update_averages(elapsed_time, sample);
-  const double lane_share = compute_lane_share(sample.lane_count);
+  const double lane_share = compute_lane_share(sample.lane_count, sample.failed_lanes);
   const double nominal_capacity = static_cast<double>(sample.prover_thread_count) / transfer_proving_time_.count();
   const double proving_capacity = std::min(meters_[proving].find_capacity().value_or(INFINITY), nominal_capacity);
   const std::optional<double> custody_capacity = meters_[custody].find_capacity();
@@ -66,7 +73,12 @@ void AdmissionCredits::add_sample(TimePoint now, const Sample& sample) {
   if (now - pacing_->start_time > stall_delay_factor * queue_delay_max_ && !is_draining_stall)
     pacing_->earlier_rate = 0;
   rate = std::max(rate, pacing_->earlier_rate * lane_share);
-  const double burst_count = std::max(rate * burst_interval_count * Seconds(sample.block_interval).count(), 1.0);
+  const double resend_count = pacing_->earlier_rate * (lane_share - compute_lane_share(sample.lane_count, {})) *
+                              resend_delay_factor * queue_delay_max_.count();
+  pacing_->limit += std::max(resend_count - pacing_->resend_count, 0.0);
+  pacing_->resend_count = pacing_->earlier_rate == 0 ? 0 : std::max(resend_count, pacing_->resend_count);
+  const Seconds burst_time = burst_interval_count * sample.block_interval + jitter_allowances_[custody];
+  const double burst_count = std::max(rate * burst_time.count(), 1.0) + pacing_->resend_count;
   pacing_->limit =
       std::min(pacing_->limit + rate * elapsed_time.count(), static_cast<double>(appended_count_) + burst_count);
   appended_limit_ = static_cast<uint64_t>(pacing_->limit);
@@ -79,6 +91,11 @@ void AdmissionCredits::update_meters(TimePoint now, const Sample& sample) {
   // Half of the delay of a busy disk is the wait for its previous write.
   const Seconds disk_time = std::min<Seconds>(sample.disk_delay / 2, disk_queue_fraction * queue_delay_max_);
   const Seconds proving_time = proving_queue_fraction * queue_delay_max_;
+  for (const Stage stage : {custody, proving}) {
+    // A busy disk completes several blocks with each write.
+    const Seconds excess_jitter = meters_[stage].get_jitter() - saturated_jitter_max - disk_time / 2;
+    jitter_allowances_[stage] = std::clamp(jitter_factor * excess_jitter, Seconds(0), queue_delay_max_);
+  }
   const auto add_stage_sample = [&](Stage stage, Seconds target, Seconds saturating_time, Seconds initial_base_delay) {
     meters_[stage].add_sample(now, {.appended_count = sample.appended_count,
                                     .pending_count = sample.stages[stage].pending_count,
@@ -91,9 +108,11 @@ void AdmissionCredits::update_meters(TimePoint now, const Sample& sample) {
   };
   // Ordering, custody and a lease take a round trip each.
   const Seconds path_delay = 3 * sample.round_trip;
-  add_stage_sample(custody, link_time + disk_time, (link_time + disk_time) / 2, path_delay + proving_time);
+  const Seconds custody_target = link_time + disk_time + jitter_allowances_[custody];
+  add_stage_sample(custody, custody_target, custody_target / 2, path_delay + proving_time);
   // Proofs of larger blocks take longer, and the provers' nominal capacity covers the time until the target is reached.
-  const Seconds proving_target = link_time + proving_time + meters_[custody].get_queue_time();
+  const Seconds proving_target =
+      link_time + proving_time + jitter_allowances_[proving] + meters_[custody].get_queue_time();
   add_stage_sample(proving, proving_target, proving_target, path_delay);
 }
 
@@ -107,10 +126,10 @@ void AdmissionCredits::update_averages(Seconds elapsed_time, const Sample& sampl
       recent_rate_ * std::exp(-elapsed_time / time_constant) + static_cast<double>(count) / time_constant.count();
 }
 
-double AdmissionCredits::compute_lane_share(uint32_t lane_count) const {
+double AdmissionCredits::compute_lane_share(uint32_t lane_count, const LaneSet& excluded_lanes) const {
   double competing_lane_count = 1;
   for (uint32_t index = 0; index < lane_count; ++index) {
-    if (index == lane_index_) continue;
+    if (index == lane_index_ || excluded_lanes[index]) continue;
     competing_lane_count += std::min(lane_demand_factor * executed_counts_[index] / executed_counts_[lane_index_], 1.0);
   }
   return 1 / competing_lane_count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 
 #include "chain/genesis.hpp"
 #include "producer/stage_meter.hpp"
@@ -14,6 +15,8 @@ class AdmissionCredits {
  public:
   /// A transaction has passed them once its block has custody, and a proof too.
   enum Stage : uint8_t { custody, proving, stage_count };
+
+  using LaneSet = std::bitset<producer_count_max>;
 
   struct StageCounts {
     /// Transactions of this lane that have not passed the stage.
@@ -33,6 +36,8 @@ class AdmissionCredits {
     Duration block_interval{};
     uint32_t lane_count = 1;
     uint64_t prover_thread_count = 0;
+    /// The lanes whose producers do not respond. Their clients move to the others.
+    LaneSet failed_lanes;
   };
 
   AdmissionCredits(const ProofProfile& profile, Duration queue_delay_max, uint32_t lane_index);
@@ -54,13 +59,15 @@ class AdmissionCredits {
     double earlier_rate = 0;
     /// As appended_limit_, with the fraction that accrues between samples.
     double limit = 0;
+    /// The credits in `limit` for the resends of the failed lanes' clients.
+    double resend_count = 0;
   };
 
   void update_meters(TimePoint now, const Sample& sample);
   /// Updates recent_rate_ and executed_counts_.
   void update_averages(Seconds elapsed_time, const Sample& sample);
-  /// Returns this lane's max-min fair share of all admissions.
-  double compute_lane_share(uint32_t lane_count) const;
+  /// Returns this lane's max-min fair share of all admissions, if `excluded_lanes` take none.
+  double compute_lane_share(uint32_t lane_count, const LaneSet& excluded_lanes) const;
   /// Returns the rate that a stage allows this lane, if it completes `lane_capacity` of its transactions a second.
   double compute_stage_rate(TimePoint now, Stage stage, double lane_capacity, const Sample& sample) const;
   void start_pacing(TimePoint now);
@@ -69,6 +76,8 @@ class AdmissionCredits {
   Seconds queue_delay_max_;
   uint32_t lane_index_;
   std::array<StageMeter, stage_count> meters_;
+  /// What the stalls of hosts add to each stage's target.
+  std::array<Seconds, stage_count> jitter_allowances_{};
   /// By lane. They decay with queue_delay_max_ as the time constant.
   std::array<double, producer_count_max> executed_counts_{};
   /// Of this lane's admissions, with the custody stage's target delay as the time constant.

@@ -1,6 +1,7 @@
 #include "producer/stage_meter.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace proofledger {
@@ -12,6 +13,12 @@ constexpr double history_factor = 3;
 constexpr double noise_factor = 1.25;
 /// The delay of fewer transactions in a lane depends on when their block happens to be due, and starts no saturation.
 constexpr uint64_t backlog_count_min = 32;
+/// Pacing at half of the capacity lowers a delay by this many seconds a second.
+constexpr double drain_slope_max = 0.5;
+/// The jitter is a moving average over this many completions.
+constexpr int jitter_sample_count_max = 32;
+/// A fall counts as at most twice the jitter plus this, so that the end of one stall or overload adds little.
+constexpr StageMeter::Seconds outlier_margin = 100ms;
 
 }  // namespace
 
@@ -45,7 +52,9 @@ void StageMeter::add_sample(TimePoint now, const Sample& sample) {
   const bool has_backlog = appended_count_ > passed_count_ + backlog_count_min;
   const Seconds queue_time_min = sample.queue_time_target / 2;
 
+  const Seconds oldest_delay = arrivals_.empty() ? 0s : now - arrivals_.front().time;
   if (const std::optional<Seconds> delay = remove_passed_arrivals(now, sample.pending_count)) {
+    update_jitter(now, oldest_delay - sample.block_interval, *delay);
     update_base_delay(now, *delay, queue_time_min);
     queue_time_ = *delay - *base_delay_;
     if (queue_time_ > queue_time_min)
@@ -74,6 +83,21 @@ std::optional<StageMeter::Seconds> StageMeter::remove_passed_arrivals(Time now, 
   const Seconds delay = now - newest->time;
   arrivals_.erase(arrivals_.begin(), newest->count == passed_count_ ? std::next(newest) : newest);
   return delay;
+}
+
+// Behind a saturated resource, the delay falls only while the queue drains, and the rate stays constant. After a stall,
+// the delay falls because the stage completes more than its mean rate.
+void StageMeter::update_jitter(Time now, Seconds oldest_delay, Seconds newest_delay) {
+  const Seconds elapsed_time = now - std::exchange(jitter_update_time_, now);
+  const uint64_t count = completions_.back().count - std::exchange(jitter_update_count_, completions_.back().count);
+  const double mean_rate = std::max(measure_rate(now - get_history_length(), now), 1.0);
+  completion_lead_ =
+      std::max(completion_lead_ + Seconds(static_cast<double>(count) / mean_rate) - elapsed_time, Seconds(0));
+  peak_delay_ = std::max(peak_delay_ - drain_slope_max * elapsed_time, oldest_delay);
+  completion_lead_ = std::min(completion_lead_, std::max(peak_delay_ - newest_delay, Seconds(0)));
+  const Seconds fall = std::min(completion_lead_, 2 * jitter_ + outlier_margin);
+  jitter_sample_count_ = std::min(jitter_sample_count_ + 1, jitter_sample_count_max);
+  jitter_ += (fall - jitter_) / jitter_sample_count_;
 }
 
 void StageMeter::record_queue(Time now, Seconds queue_time, bool starts_saturation) {

@@ -36,6 +36,8 @@ class StageMeter {
   /// Returns the base delay plus the target for the queue time.
   Seconds get_target_delay() const { return target_delay_; }
   Seconds get_queue_time() const { return queue_time_; }
+  /// Returns the mean fall of the delay from its peaks, beyond what the draining of a queue explains.
+  Seconds get_jitter() const { return jitter_; }
   /// A rate is the capacity only during a saturation. Otherwise a step from idle would meet a slow start.
   std::optional<double> find_capacity() const;
   /// Returns true if a saturation lasts only because the lane is still limited.
@@ -81,6 +83,7 @@ class StageMeter {
   double measure_rate(Time start_time, Time end_time) const;
   /// Returns the delay of the newest transaction that has passed since the last sample.
   std::optional<Seconds> remove_passed_arrivals(Time now, uint64_t pending_count);
+  void update_jitter(Time now, Seconds oldest_delay, Seconds newest_delay);
   void record_queue(Time now, Seconds queue_time, bool starts_saturation);
   void update_capacity(Time now, Seconds queue_time_min);
   void update_base_delay(Time now, Seconds delay, Seconds queue_time_min);
@@ -94,6 +97,14 @@ class StageMeter {
   std::optional<Seconds> base_delay_;
   Seconds target_delay_{};
   Seconds queue_time_{};
+  /// The highest delay, less what a queue could have drained since.
+  Seconds peak_delay_{};
+  /// How far the completions are ahead of their mean rate; at most the fall of the delay from peak_delay_.
+  Seconds completion_lead_{};
+  Seconds jitter_{};
+  uint64_t jitter_update_count_ = 0;
+  int jitter_sample_count_ = 0;
+  Time jitter_update_time_ = distant_past;
   Time last_queue_time_ = distant_past;
   Time last_limit_time_ = distant_past;
   Time revert_time_ = distant_past;

@@ -264,7 +264,7 @@ bool do_all_seeds_meet_goals(Bottleneck saturate_resource, const OverloadFigures
 
 TEST(OverloadTest, DisksAreTheLimit) {
   const OverloadFigures figures = OverloadScenario().saturate_disks();
-  EXPECT_TRUE(figures.is_within({.light_p99_ms_max = 1200}));
+  EXPECT_TRUE(figures.is_within({}));
   const bool meets_goals = do_all_seeds_meet_goals(&OverloadScenario::saturate_disks, figures);
   expect_known_failure("an overload of the disks misses a latency goal with some seeds",
                        [&] { EXPECT_TRUE(meets_goals); });
