@@ -70,7 +70,7 @@ void derive_and_sign_list(benchmark::State& state) {
 
 BENCHMARK(verify_with_libsodium)->Args({64, 0});
 BENCHMARK(verify_singly)->Args({64, 0});
-BENCHMARK(verify_list)->ArgsProduct({{1, 8, 64, 512}, {0}})->ArgsProduct({{64, 512}, {1}});
+BENCHMARK(verify_list)->ArgsProduct({{1, 8, 64, 512}, {0}})->ArgsProduct({{64, 512, 1024}, {1}});
 BENCHMARK(derive_and_sign_singly)->Args({64, 0});
 BENCHMARK(derive_and_sign_list)->ArgsProduct({{1, 8, 64, 512}, {0}})->ArgsProduct({{64, 512}, {1}});
 

@@ -115,6 +115,29 @@ TEST_P(Ed25519BulkTest, FindsAnInvalidLastSignatureAtEachSlotTableAndChunkBounda
   }
 }
 
+TEST_P(Ed25519BulkTest, FindsOneInvalidSignatureAmongManyKeys) {
+  for (const uint32_t count : {39, 40, 41, 127, 129, 385}) {
+    std::vector<SignedDigest> digests = sign_random_digests(count);
+    const auto index = static_cast<uint32_t>(generator() % count);
+    digests[index].digest.bytes[0] ^= 1;
+    EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()), std::vector{index});
+  }
+}
+
+// There are more keys than the cache has entries.
+TEST_P(Ed25519BulkTest, CachedTableServesOnlyItsKey) {
+  const std::vector<SignedDigest> valid_digests = sign_random_digests(20);
+  for (const size_t count : {64, 8}) {
+    for (const SignedDigest& valid_digest : valid_digests) {
+      std::vector digests(count, valid_digest);
+      digests.front().digest.bytes[0] ^= 1;
+      EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()), std::vector<uint32_t>{0});
+      for (SignedDigest& digest : digests) digest.public_key.bytes.back() ^= 0x80;
+      EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()).size(), count);
+    }
+  }
+}
+
 TEST_P(Ed25519BulkTest, ResultsDoNotDependOnTheRoundingMode) {
   const std::vector<SignedDigest> digests = sign_random_digests(100);
   for (const int mode : {FE_UPWARD, FE_DOWNWARD, FE_TOWARDZERO, FE_TONEAREST}) {

@@ -56,9 +56,12 @@ struct CraftedSignature {
     crypto_core_ed25519_scalar_add(response.bytes.data(), product.bytes.data(), nonce.bytes.data());
   }
 
+  SignedDigest make_signed_digest() const {
+    return {{key.bytes}, message, decode<Signature>(encode(std::array{commitment, response})).value()};
+  }
+
   bool verify() const {
-    const SignedDigest signed_digest{
-        {key.bytes}, message, decode<Signature>(encode(std::array{commitment, response})).value()};
+    const SignedDigest signed_digest = make_signed_digest();
     const bool is_valid = verify_signature(signed_digest.public_key, message.bytes, signed_digest.signature);
     EXPECT_EQ(crypto_sign_ed25519_verify_detached(signed_digest.signature.bytes.data(), message.bytes.data(),
                                                   sizeof(message), key.bytes.data()) == 0,
@@ -166,6 +169,58 @@ TEST(Ed25519Test, ImplementationsAgreeOnEveryCombinationOfSmallOrderComponents) 
     }
   }
   EXPECT_NEAR(static_cast<double>(mixed_order_count), 128, 40);
+}
+
+/// Returns a signature whose key and commitment have these components of small order, and are unique to `index`.
+CraftedSignature craft_signature(size_t index, const Element& key_part = identity_point,
+                                 const Element& commitment_part = identity_point) {
+  const Element secret{{1, static_cast<uint8_t>(index), static_cast<uint8_t>(index >> 8)}};
+  const Element nonce{{2, static_cast<uint8_t>(index), static_cast<uint8_t>(index >> 8)}};
+  return {add_points(multiply_base(secret), key_part), secret, add_points(multiply_base(nonce), commitment_part),
+          nonce};
+}
+
+/// Returns the number of invalid signatures, and expects every instruction set to find those that libsodium does.
+size_t compare_list_with_libsodium(const std::vector<CraftedSignature>& signatures) {
+  std::vector<SignedDigest> digests;
+  std::vector<uint32_t> expected_indexes;
+  for (const CraftedSignature& crafted : signatures) {
+    const auto& [key, digest, signature] = digests.emplace_back(crafted.make_signed_digest());
+    if (crypto_sign_ed25519_verify_detached(signature.bytes.data(), digest.bytes.data(), sizeof(digest),
+                                            key.bytes.data()) != 0) {
+      expected_indexes.push_back(static_cast<uint32_t>(digests.size() - 1));
+    }
+  }
+  for (const InstructionSet instruction_set : list_supported_instruction_sets())
+    EXPECT_EQ(find_invalid_digest_signatures(digests, instruction_set), expected_indexes);
+  return expected_indexes.size();
+}
+
+// A cofactored rule accepts all these equations, so their sum alone finds none of the invalid ones.
+TEST(Ed25519Test, ListOfManyKeysAgreesOnEverySmallOrderComponent) {
+  const std::vector<Element> parts = list_small_order_points();
+  std::vector<CraftedSignature> signatures;
+  for (size_t index = 0; index < 768; ++index)
+    signatures.push_back(craft_signature(index, parts[index % 8], parts[index / 8 % 8]));
+  EXPECT_NEAR(static_cast<double>(compare_list_with_libsodium(signatures)), 672, 40);
+
+  signatures.erase(signatures.begin() + 64, signatures.end());
+  for (uint8_t message = 0; message < 8; ++message) {
+    const Element secret{{3, message}};
+    for (const Element& part : parts) {
+      signatures.emplace_back(part, Element{}, multiply_base(nonce_scalar), nonce_scalar, message);
+      signatures.emplace_back(multiply_base(secret), secret, part, Element{}, message);
+    }
+  }
+  EXPECT_GE(compare_list_with_libsodium(signatures), 128);
+}
+
+TEST(Ed25519Test, ErrorsThatCancelInAPlainSumAreFound) {
+  std::vector<CraftedSignature> signatures;
+  for (size_t index = 0; index < 100; ++index) signatures.push_back(craft_signature(index));
+  ASSERT_EQ(compare_list_with_libsodium(signatures), 0);
+  std::swap(signatures[3].response, signatures[70].response);
+  EXPECT_EQ(compare_list_with_libsodium(signatures), 2);
 }
 
 TEST(Ed25519Test, KeyValidityDependsOnlyOnTheOrderOfThePoint) {

@@ -51,9 +51,11 @@ void find_invalid_in_chunk(const Backend& backend, std::span<const SignedDigest>
   const std::vector<Scalar> challenges = hash_to_scalars(backend, inputs);
   std::vector<simd::Equation> equations(digests.size());
   for (size_t index = 0; index < digests.size(); ++index) {
+    const auto [commitment, response] = std::bit_cast<SignatureParts>(digests[index].signature);
     equations[index] = {.key = {digests[index].public_key.bytes},
                         .challenge = challenges[index],
-                        .response = reduce_scalar({std::bit_cast<SignatureParts>(digests[index].signature).response})};
+                        .response = reduce_scalar({response}),
+                        .claimed_commitment = commitment};
   }
   const auto commitments = backend.compute_commitments(equations);
   for (uint32_t index = 0; index < digests.size(); ++index) {

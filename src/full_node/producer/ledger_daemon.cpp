@@ -14,8 +14,8 @@ namespace proofledger {
 IngressSettings make_native_ingress_settings() {
   IngressSettings settings;
   // The threads must stay busy while the protocol thread handles a large block.
-  if (get_instruction_set() == InstructionSet::avx2) settings.verifier_batch_size = 256;
-  if (get_instruction_set() == InstructionSet::avx512_ifma) settings.verifier_batch_size = 512;
+  if (get_instruction_set() == InstructionSet::avx2) settings.verifier_batch_size = 512;
+  if (get_instruction_set() == InstructionSet::avx512_ifma) settings.verifier_batch_size = 1024;
   return settings;
 }
 

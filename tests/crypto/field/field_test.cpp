@@ -129,6 +129,25 @@ TEST_P(FieldTest, ProductsAreExactAndBoundedInEveryRoundingMode) {
   }
 }
 
+// If the sum rejected right claims, only the time of a verification would show it.
+TEST_P(FieldTest, OneSumConfirmsAllRightClaims) {
+  const auto draw_scalar = [this] {
+    return std::bit_cast<Scalar>(std::array{generator(), generator(), generator(), generator() >> 1});
+  };
+  for (const size_t count : {1, 41, 130, 390}) {
+    std::vector<Scalar> secrets(count);
+    std::ranges::generate(secrets, draw_scalar);
+    std::vector<Equation> equations;
+    for (const EncodedPoint& key : multiply_base_point(secrets))
+      equations.push_back({key, draw_scalar(), draw_scalar()});
+    const auto commitments = compute_commitments(equations);
+    for (size_t index = 0; index < count; ++index) equations[index].claimed_commitment = commitments[index].value();
+    EXPECT_EQ(confirm_commitments(equations), std::vector(count, true));
+    equations.back().response = draw_scalar();
+    EXPECT_EQ(confirm_commitments(equations), std::vector(count, false));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, FieldTest, testing::Values(InstructionSet::PROOFLEDGER_BACKEND),
                          [](const auto& parameter) { return std::string(get_instruction_set_name(parameter.param)); });
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// Edwards25519 and SHA-512 on several inputs at a time, one in each slot of a vector. The slots are independent, so
-// each result is exactly that of a single operation, with every backend.
+// Edwards25519 and SHA-512 on several inputs at a time, one in each slot of a vector. Each result is that of a single
+// operation, with every backend.
 //
 // The other headers of this directory are generic. Each backend's source file defines the primitives that field.hpp
 // lists, and then includes them, which instantiates them with internal linkage.
@@ -27,6 +27,8 @@ struct Equation {
   EncodedPoint key;
   Scalar challenge;
   Scalar response;
+  /// The expected result. It changes no result, but a long list takes less time if all its claims are right.
+  EncodedPoint claimed_commitment;
 };
 
 /// Every scalar must be below 2^255. A key is rejected if it is not the canonical encoding of a curve point, or has

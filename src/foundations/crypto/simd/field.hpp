@@ -73,6 +73,29 @@ PROOFLEDGER_SIMD_INLINE Vector get_slot_indexes() {
   return join_slots(indexes);
 }
 
+PROOFLEDGER_SIMD_INLINE Vector broadcast_slot(const Vector& vector, size_t slot) {
+  uint64_t value = 0;
+  std::memcpy(&value, reinterpret_cast<const std::byte*>(&vector) + slot * sizeof(value), sizeof(value));
+  return Vector{} + value;
+}
+
+/// Returns `get_value(index)` for the indexes from `first_index` on. The slots from `count` on repeat the last value.
+template <typename Function>
+PROOFLEDGER_SIMD Words load_words(size_t first_index, size_t count, Function get_value) {
+  std::array<Slots, 4> columns{};
+  for (size_t slot = 0; slot < slot_count; ++slot) {
+    const auto words = std::bit_cast<std::array<uint64_t, 4>>(get_value(std::min(first_index + slot, count - 1)));
+    for (size_t index = 0; index < words.size(); ++index) columns[index][slot] = words[index];
+  }
+  return {{join_slots(columns[0]), join_slots(columns[1]), join_slots(columns[2]), join_slots(columns[3])}};
+}
+
+/// Loads `member` of the first equations.
+template <typename Member>
+PROOFLEDGER_SIMD Words load_member(std::span<const Equation> group, Member Equation::* member) {
+  return load_words(0, group.size(), [&](size_t slot) { return group[slot].*member; });
+}
+
 template <typename Value>
   requires requires(Value value) { value.limbs; }
 PROOFLEDGER_SIMD_INLINE Value select_slots(Mask mask, const Value& if_set, const Value& if_clear) {

@@ -85,7 +85,18 @@ class PublicTable {
 
   /// Requires a row for every digit.
   PROOFLEDGER_SIMD void add_multiple(Point& point, const Words& scalar) const {
-    for (size_t row = 0; row < radix_.get_digit_count(); ++row) add_digit(point, radix_.get_digit(scalar, row), row);
+    Digit digit = radix_.get_digit(scalar, 0);
+    for (size_t row = 1; row < radix_.get_digit_count(); ++row) {
+      const Digit next_digit = radix_.get_digit(scalar, row);
+      for (const uint64_t magnitude : split_slots(next_digit.magnitude)) {
+        const Entry& entry = entries_[row * get_row_size() + magnitude];
+        __builtin_prefetch(&entry.words.front());
+        __builtin_prefetch(&entry.words.back());
+      }
+      add_digit(point, digit, row - 1);
+      digit = next_digit;
+    }
+    add_digit(point, digit, radix_.get_digit_count() - 1);
   }
 
  private:
@@ -115,6 +126,14 @@ class PublicTable {
   Radix radix_;
   std::vector<Entry> entries_;
 };
+
+/// Of the base point's tables, and of those of busy keys. A table for all digits takes 516 KiB.
+constexpr Radix wide_radix{8};
+
+PROOFLEDGER_SIMD const PublicTable& get_base_table() {
+  static const auto& table = *new PublicTable(make_base_point(), wide_radix, wide_radix.get_digit_count());
+  return table;
+}
 
 /// The multiples of the base point, for secret scalars: a look-up reads its whole row, and permutes it in registers.
 class ConstantTimeBaseTable {

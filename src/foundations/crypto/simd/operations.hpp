@@ -2,28 +2,22 @@
 
 // The functions of a Backend.
 
-#include "crypto/simd/multiples.hpp"
+#include "crypto/simd/batch_check.hpp"
+#include "crypto/simd/key_tables.hpp"
 #include "crypto/simd/sha512.hpp"
 
 namespace proofledger::simd {
 namespace {
 
-/// Twice as wide as a key's digits, so that both share their doublings.
-constexpr Radix base_radix{2 * SlotTable::radix.bit_count};
-/// From this number of equations with one key on, a table of that key saves more than it costs.
+/// The base point's digits are twice as wide as a key's, so that both share their doublings.
+static_assert(wide_radix.bit_count == 2 * SlotTable::radix.bit_count);
+/// From this number of equations with one key on, a table for this list alone saves more than it costs.
 constexpr size_t key_table_count_min = 16;
 constexpr Radix key_table_radix{5};
-
-/// Returns `get_value(index)` for the indexes from `first_index` on. The slots from `count` on repeat the last value.
-template <typename Function>
-PROOFLEDGER_SIMD Words load_words(size_t first_index, size_t count, Function get_value) {
-  std::array<Slots, 4> columns{};
-  for (size_t slot = 0; slot < slot_count; ++slot) {
-    const auto words = std::bit_cast<std::array<uint64_t, 4>>(get_value(std::min(first_index + slot, count - 1)));
-    for (size_t index = 0; index < words.size(); ++index) columns[index][slot] = words[index];
-  }
-  return {{join_slots(columns[0]), join_slots(columns[1]), join_slots(columns[2]), join_slots(columns[3])}};
-}
+/// The same for a wide table, which is cached. So a list that evicts one costs no more than others.
+constexpr size_t cached_table_count_min = 64;
+/// From this number of equations on, one sum is faster than one for each.
+constexpr size_t batch_check_count_min = 40;
 
 /// A key that does not decode becomes the identity, which has small order.
 PROOFLEDGER_SIMD Point decode_negated_key(Words key) {
@@ -50,47 +44,60 @@ PROOFLEDGER_SIMD std::vector<EncodedPoint> multiply_base_point(std::span<const S
 /// Evaluates subsets of a list of equations, and encodes all results with one inversion.
 class EquationEvaluator {
  public:
-  explicit EquationEvaluator(std::span<const Equation> equations) : equations_(equations) {
+  explicit EquationEvaluator(std::span<const Equation> equations)
+      : equations_(equations), commitments_(equations.size()) {
     points_.reserve(count_groups(equations.size()) + 1);
   }
 
+  /// Removes those from `indexes` whose claimed commitments one sum confirms.
+  PROOFLEDGER_SIMD void confirm_claims(std::vector<size_t>& indexes) {
+    const std::vector<bool> is_confirmed = confirm_commitments(copy_equations(indexes));
+    std::vector<size_t> remaining;
+    for (size_t rank = 0; rank < indexes.size(); ++rank) {
+      if (is_confirmed[rank]) {
+        commitments_[indexes[rank]] = equations_[indexes[rank]].claimed_commitment;
+      } else {
+        remaining.push_back(indexes[rank]);
+      }
+    }
+    indexes = std::move(remaining);
+  }
+
   PROOFLEDGER_SIMD void evaluate_with_any_keys(std::span<const size_t> indexes) {
-    static const auto& base_table = *new PublicTable(make_base_point(), base_radix, 1);
+    static const auto& base_table = *new PublicTable(make_base_point(), wide_radix, 1);
+    const std::vector<Equation> equations = copy_equations(indexes);
     for (size_t first = 0; first < indexes.size(); first += slot_count) {
-      const std::span<const size_t> group = indexes.subspan(first);
+      const std::span<const Equation> group = std::span(equations).subspan(first);
       const Point key = decode_negated_key(load_member(group, &Equation::key));
       const Words challenge = load_member(group, &Equation::challenge);
       const Words response = load_member(group, &Equation::response);
       const SlotTable key_table(key);
       Point point = make_identity();
       for (size_t index = SlotTable::radix.get_digit_count(); index-- > 0;) {
-        if (index % 2 == 0) base_table.add_digit(point, base_radix.get_digit(response, index / 2), 0);
+        if (index % 2 == 0) base_table.add_digit(point, wide_radix.get_digit(response, index / 2), 0);
         key_table.accumulate_digit(point, challenge, index);
       }
-      append_results(group, point, find_small_order_slots(key));
+      append_results(indexes.subspan(first), point, find_small_order_slots(key));
     }
   }
 
-  /// Doubles only to build the key's table. The base point's table takes 516 KiB.
-  PROOFLEDGER_SIMD void evaluate_with_one_key(std::span<const size_t> indexes) {
-    static const auto& base_table = *new PublicTable(make_base_point(), base_radix, base_radix.get_digit_count());
-    const Point key = broadcast_negated_key(equations_[indexes.front()].key);
-    const Mask rejected_slots = find_small_order_slots(key);
-    const PublicTable key_table(key, key_table_radix, key_table_radix.get_digit_count());
+  /// `key_table` is that of the negated key, which is not rejected.
+  PROOFLEDGER_SIMD void evaluate_with_one_key(std::span<const size_t> indexes, const PublicTable& key_table) {
+    const std::vector<Equation> equations = copy_equations(indexes);
     for (size_t first = 0; first < indexes.size(); first += slot_count) {
-      const std::span<const size_t> group = indexes.subspan(first);
+      const std::span<const Equation> group = std::span(equations).subspan(first);
       Point point = make_identity();
       key_table.add_multiple(point, load_member(group, &Equation::challenge));
-      base_table.add_multiple(point, load_member(group, &Equation::response));
-      append_results(group, point, rejected_slots);
+      get_base_table().add_multiple(point, load_member(group, &Equation::response));
+      append_results(indexes.subspan(first), point, Mask{});
     }
   }
 
-  PROOFLEDGER_SIMD std::vector<std::optional<EncodedPoint>> encode_results() {
+  PROOFLEDGER_SIMD std::vector<std::optional<EncodedPoint>> encode_results() && {
+    if (results_.empty()) return std::move(commitments_);
     const std::vector<EncodedPoint> encodings = encode_points(points_);
-    std::vector<std::optional<EncodedPoint>> commitments(equations_.size());
-    for (const Result& result : results_) commitments[result.equation_index] = encodings[result.encoding_index];
-    return commitments;
+    for (const Result& result : results_) commitments_[result.equation_index] = encodings[result.encoding_index];
+    return std::move(commitments_);
   }
 
  private:
@@ -99,9 +106,10 @@ class EquationEvaluator {
     size_t encoding_index;
   };
 
-  template <typename Member>
-  PROOFLEDGER_SIMD Words load_member(std::span<const size_t> group, Member Equation::* member) const {
-    return load_words(0, group.size(), [&](size_t slot) { return equations_[group[slot]].*member; });
+  std::vector<Equation> copy_equations(std::span<const size_t> indexes) const {
+    std::vector<Equation> equations(indexes.size());
+    std::ranges::transform(indexes, equations.begin(), [this](size_t index) { return equations_[index]; });
+    return equations;
   }
 
   PROOFLEDGER_SIMD void append_results(std::span<const size_t> group, const Point& point, Mask rejected_slots) {
@@ -113,9 +121,27 @@ class EquationEvaluator {
   }
 
   std::span<const Equation> equations_;
+  std::vector<std::optional<EncodedPoint>> commitments_;
   std::vector<Point> points_;
   std::vector<Result> results_;
 };
+
+/// Returns a table of the negated key for `equation_count` equations. Returns null if the key is rejected, or if no
+/// table is worth its cost.
+PROOFLEDGER_SIMD KeyTableCache::TablePtr select_key_table(const EncodedPoint& encoded_key, size_t equation_count) {
+  static auto& cache = *new KeyTableCache();
+  // A table fills all slots with one key.
+  if (2 * equation_count <= slot_count) return nullptr;
+  KeyTableCache::TablePtr table = cache.find_table(encoded_key);
+  if (table || equation_count < key_table_count_min) return table;
+  const Point key = broadcast_negated_key(encoded_key);
+  if (split_mask(find_small_order_slots(key))[0] != 0) return nullptr;
+  const bool is_cached = equation_count >= cached_table_count_min;
+  const Radix radix = is_cached ? wide_radix : key_table_radix;
+  table = std::make_shared<const PublicTable>(key, radix, radix.get_digit_count());
+  if (is_cached) cache.insert_table(encoded_key, table);
+  return table;
+}
 
 std::vector<std::optional<EncodedPoint>> compute_commitments(std::span<const Equation> equations) {
   // Sorting by a prefix is faster. Different keys with one prefix can only split each other's runs.
@@ -129,16 +155,18 @@ std::vector<std::optional<EncodedPoint>> compute_commitments(std::span<const Equ
   std::vector<size_t> remaining;
   for (size_t rank = 0; rank < order.size(); ++rank) {
     run.push_back(order[rank].second);
-    if (rank + 1 < order.size() && equations[order[rank + 1].second].key == equations[run.front()].key) continue;
-    if (run.size() >= key_table_count_min) {
-      evaluator.evaluate_with_one_key(run);
+    const EncodedPoint& key = equations[run.front()].key;
+    if (rank + 1 < order.size() && equations[order[rank + 1].second].key == key) continue;
+    if (const KeyTableCache::TablePtr table = select_key_table(key, run.size())) {
+      evaluator.evaluate_with_one_key(run, *table);
     } else {
       remaining.insert(remaining.end(), run.begin(), run.end());
     }
     run.clear();
   }
+  if (remaining.size() >= batch_check_count_min) evaluator.confirm_claims(remaining);
   evaluator.evaluate_with_any_keys(remaining);
-  return evaluator.encode_results();
+  return std::move(evaluator).encode_results();
 }
 
 PROOFLEDGER_SIMD std::optional<EncodedPoint> compute_torsion(const EncodedPoint& encoded_key) {

@@ -16,6 +16,15 @@ struct Point {
   Element y;
   Element z;
   Element t;
+
+  static constexpr size_t limb_total = 4 * limb_count;
+  [[gnu::always_inline]] const Vector& get_limb(size_t index) const {
+    const size_t coordinate = index / limb_count;
+    return (coordinate == 0 ? x : coordinate == 1 ? y : coordinate == 2 ? z : t).limbs[index % limb_count];
+  }
+  [[gnu::always_inline]] Vector& get_limb(size_t index) {
+    return const_cast<Vector&>(std::as_const(*this).get_limb(index));
+  }
 };
 
 /// The form of a point that is cheapest to add: y + x, y - x and 2 d t.
