@@ -353,8 +353,8 @@ void Sequencer::update_credits(Height available_height, Height proven_height) {
   for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) {
     sample.prover_thread_count += holder_context_.peers.get_status(index).prover_thread_count;
     // A busy holder is often unresponsive for a moment, but misses no two statuses.
-    sample.failed_lanes[index] = !holder_context_.peers.is_live(index) ||
-                                 holder_context_.peers.get_silence(index) > 2 * holder_status_interval;
+    sample.failed_lanes[index] =
+        !holder_context_.peers.is_live(index) || holder_context_.peers.get_silence(index) > 2 * holder_status_interval;
   }
   credits_.add_sample(holder_context_.get_time(), sample);
 }

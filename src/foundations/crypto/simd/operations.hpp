@@ -2,8 +2,8 @@
 
 // The functions of a Backend.
 
+#include "base/shared_lru_cache.hpp"
 #include "crypto/simd/batch_check.hpp"
-#include "crypto/simd/key_tables.hpp"
 #include "crypto/simd/sha512.hpp"
 
 namespace proofledger::simd {
@@ -15,7 +15,8 @@ static_assert(wide_radix.bit_count == 2 * SlotTable::radix.bit_count);
 constexpr size_t key_table_count_min = 16;
 constexpr Radix key_table_radix{5};
 /// The same for a wide table, which is cached. So a list that evicts one costs no more than others.
-constexpr size_t cached_table_count_min = 64;
+constexpr size_t wide_table_count_min = 64;
+constexpr size_t cached_table_count = 16;
 /// From this number of equations on, one sum is faster than one for each.
 constexpr size_t batch_check_count_min = 40;
 
@@ -128,18 +129,19 @@ class EquationEvaluator {
 
 /// Returns a table of the negated key for `equation_count` equations. Returns null if the key is rejected, or if no
 /// table is worth its cost.
-PROOFLEDGER_SIMD KeyTableCache::TablePtr select_key_table(const EncodedPoint& encoded_key, size_t equation_count) {
-  static auto& cache = *new KeyTableCache();
+PROOFLEDGER_SIMD std::shared_ptr<const PublicTable> select_key_table(const EncodedPoint& encoded_key,
+                                                                     size_t equation_count) {
+  static auto& cache = *new SharedLruCache<EncodedPoint, PublicTable>(cached_table_count);
   // A table fills all slots with one key.
   if (2 * equation_count <= slot_count) return nullptr;
-  KeyTableCache::TablePtr table = cache.find_table(encoded_key);
+  std::shared_ptr<const PublicTable> table = cache.find_value(encoded_key);
   if (table || equation_count < key_table_count_min) return table;
   const Point key = broadcast_negated_key(encoded_key);
   if (split_mask(find_small_order_slots(key))[0] != 0) return nullptr;
-  const bool is_cached = equation_count >= cached_table_count_min;
+  const bool is_cached = equation_count >= wide_table_count_min;
   const Radix radix = is_cached ? wide_radix : key_table_radix;
   table = std::make_shared<const PublicTable>(key, radix, radix.get_digit_count());
-  if (is_cached) cache.insert_table(encoded_key, table);
+  if (is_cached) cache.insert_value(encoded_key, table);
   return table;
 }
 
@@ -157,7 +159,7 @@ std::vector<std::optional<EncodedPoint>> compute_commitments(std::span<const Equ
     run.push_back(order[rank].second);
     const EncodedPoint& key = equations[run.front()].key;
     if (rank + 1 < order.size() && equations[order[rank + 1].second].key == key) continue;
-    if (const KeyTableCache::TablePtr table = select_key_table(key, run.size())) {
+    if (const std::shared_ptr<const PublicTable> table = select_key_table(key, run.size())) {
       evaluator.evaluate_with_one_key(run, *table);
     } else {
       remaining.insert(remaining.end(), run.begin(), run.end());
