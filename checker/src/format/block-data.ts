@@ -23,7 +23,7 @@ const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
 const LANE_POSITION_SIZE = 52;
 /** By kind: the size of the fields before the first list. */
-const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 102, 0, 43, 75, 67, 67];
+const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 110, 0, 43, 75, 67, 67];
 const LEG_SIZE = 16;
 const REFERENCE_SIZE = 16;
 const ORIGINAL_SIZE = 12;
