@@ -31,6 +31,8 @@ const BACKUP_DELAY_MAX_MS = 300;
 const MISBEHAVIOR_DURATION_MAX_MS = 15_000;
 /** It exceeds the openings of an episode, and lets the sweep still prove every account. */
 const PLACEHOLDER_COUNT = 300;
+/** Its recovery has no bound on the lost ids, which suspends openings until a second generation gives one. */
+const DEFAULT_RECOVERY_ACTION: RestoreAction = "restore-and-ignore-generation";
 
 export class ClusterRestorer {
   private readonly liars: string[];
@@ -71,7 +73,8 @@ export class ClusterRestorer {
     const warningOptions = [`--accept=recipient_uncertain${this.liars.length > 0 ? ",blocks_conflict" : ""}`];
     // A second restore must also cover the placeholders of the first, and the wallets that were opened after them.
     for (const factor of action === "restore-cluster-twice" ? [1, 4] : [1]) {
-      const options = [`--placeholder-count=${factor * PLACEHOLDER_COUNT}`, ...warningOptions];
+      const placeholderOption = `--placeholder-count=${factor * PLACEHOLDER_COUNT}`;
+      const options = action === DEFAULT_RECOVERY_ACTION ? warningOptions : [placeholderOption, ...warningOptions];
       const cursors = await this.restoreBackups(backupStartMs);
       const recovery = this.changeInjector.recoverFromHalt(false, options);
       await Promise.race([recovery, sleep(MISBEHAVIOR_DURATION_MAX_MS)]);
@@ -81,8 +84,16 @@ export class ClusterRestorer {
       await recovery;
       await this.recording.generationReader.readNewGenerations();
       await retryCursors(this.recording.governor.client, cursors, this.random);
+      if (action === DEFAULT_RECOVERY_ACTION) await this.resumeOpenings(placeholderOption);
     }
     controller.restoreEvents.emit("end");
+  }
+
+  private async resumeOpenings(placeholderOption: string): Promise<void> {
+    // The model expects `account_limit_reached`.
+    await this.recording.openSpareWallet();
+    await this.changeInjector.recoverFromHalt(true, [placeholderOption]);
+    await this.recording.generationReader.readNewGenerations();
   }
 
   private getBackupDirectory(name: string): string {

@@ -33,7 +33,8 @@ export async function importWallet(
   const opening = registrar.signOpening(keyPair, treasury.currency);
   await submit(opening);
   const id = client.findReceipt(opening)?.proof.records[0]?.opened_account;
-  if (id === undefined) return;
+  // A failed opening has the id 0.
+  if (!id) return;
   const wallet: Wallet = { id, key: keyPair, currency: treasury.currency, nextNonce: 0 };
   await payer.pay({ wallet: treasury, operation: createTransfer(wallet, OPENING_BALANCE, random) }, signal);
   const payments = FORMAT_1_AMOUNTS.map((amount) => {

@@ -179,7 +179,8 @@ export class Workload {
     const opening = this.registrar.signOpening(firstKey, currency);
     await this.pay(opening, signal);
     const id = client.findReceipt(opening)?.proof.records[0]?.opened_account;
-    if (id === undefined) return;
+    // A failed opening has the id 0.
+    if (!id) return;
     const wallet = { id, key: secondKey, currency, nextNonce: 1 };
     const operation: Operation = { kind: "rotate_key", new_key: secondKey.publicKey };
     const rotation = client.sign(firstKey, { ...this.drawTransfer(wallet, 0), operation });
