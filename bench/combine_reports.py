@@ -47,12 +47,12 @@ def estimate_quantile_ms(buckets: list[tuple[float, float]], fraction: float) ->
     return round(1000 * seconds, 1) if math.isfinite(seconds) else None
 
 
-def summarize_stages(producers: list[JsonObject]) -> JsonObject:
+def summarize_stages(nodes: list[JsonObject], stages: Iterable[str] = STAGES) -> JsonObject:
     summary = {}
-    for stage in STAGES:
+    for stage in stages:
         totals: Counter[str] = Counter()
-        for producer in producers:
-            totals.update(producer["stages"][stage])
+        for node in nodes:
+            totals.update(node["stages"].get(stage, {}))
         if totals["inf"] > 0:
             buckets = sorted((float(bound), float(count)) for bound, count in totals.items() if bound != "sum")
             summary[stage] = {
@@ -61,6 +61,17 @@ def summarize_stages(producers: list[JsonObject]) -> JsonObject:
                 "p99": estimate_quantile_ms(buckets, 0.99),
             }
     return summary
+
+
+def summarize_proving_steps(nodes: list[JsonObject]) -> JsonObject:
+    """Adds to each step its number of samples, and the mean of each node in ascending order."""
+    names = sorted({name for node in nodes for name in node["stages"] if name not in STAGES})
+    summary = summarize_stages(nodes, names)
+    for name, step in summary.items():
+        histograms = [node["stages"][name] for node in nodes if node["stages"].get(name, {}).get("inf")]
+        step["count"] = round(sum(histogram["inf"] for histogram in histograms))
+        step["node_means"] = sorted(round(1000 * histogram["sum"] / histogram["inf"]) for histogram in histograms)
+    return {name.removeprefix("proving_"): step for name, step in summary.items()}
 
 
 def compute_usage(node: JsonObject) -> dict[str, float]:
@@ -142,6 +153,7 @@ def combine_samples(samples: list[JsonObject]) -> JsonObject:
             "leader": summarize_stages(leaders),
             "followers": summarize_stages([node for node in producers if node not in leaders]),
         },
+        "proving_step_ms": summarize_proving_steps(producers + nodes_by_role.get("prover", [])),
         "roles": {role: summarize_role(nodes) for role, nodes in nodes_by_role.items()},
         "host_cpu_percent": {
             kind: summarize_values([host["cpu_percent"] for host in hosts])

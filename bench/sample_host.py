@@ -23,7 +23,9 @@ TIMELINE_INTERVAL_SECONDS = 0.25
 TIMELINE_NAMES = ("view", "executed_height", "proven_height", "finalized_height", "unproven_transfers")
 READING_TIMEOUT_SECONDS = 5.0
 CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-STAGE_METRIC = re.compile(r'^proofledger_stage_(\w+)_seconds_(?:sum|bucket\{le="(.+)"\}) (\S+)$', re.MULTILINE)
+STAGE_METRIC = re.compile(
+    r'^proofledger_(?:stage_|(?=proving_))(\w+)_seconds_(?:sum|bucket\{le="(.+)"\}) (\S+)$', re.MULTILINE
+)
 READ_ERRORS = (OSError, HTTPException)
 # Nodes are reached directly, whatever proxy the environment names.
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -68,6 +70,7 @@ def read_node(node: JsonObject) -> JsonObject | None:
         if status["role"] == "producer":
             for name, seconds in map(read_name_and_cpu_seconds, (directory / "task").iterdir()):
                 thread_cpu_seconds[name] = thread_cpu_seconds.get(name, 0) + seconds
+        if status["role"] in ("producer", "prover"):
             for stage, upper_bound, value in STAGE_METRIC.findall(fetch_text(node["url"] + "/metrics")):
                 stages.setdefault(stage, {})[f"{float(upper_bound):g}" if upper_bound else "sum"] = float(value)
     except READ_ERRORS:

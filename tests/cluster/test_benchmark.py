@@ -48,6 +48,8 @@ class ShardedBenchmarkTest(ClusterTestCase):
                          {"producer": 3, "prover": 3, "relay": 2, "validator": 5})
         self.assertGreater(report["roles"]["producer"]["validator_mbit_s_out"]["max"], 0)
         self.assertEqual(len(report["stage_ms"]["followers"]), 8)
+        for step in ("first_witness", "witness_job", "prover_segment", "lease", "lease_round_trip"):
+            self.assertGreater(report["proving_step_ms"][step]["count"], 0)
         self.assertGreaterEqual(self.assert_audit_passes(cluster)["transaction_count"], 2000)
 
         for files in (load_files[:1], load_files[:1] * 2):

@@ -114,7 +114,7 @@ class StepQueueTest : public ProofSystemTest {
 TEST_F(StepQueueTest, EveryTreeShapeProvesTheBlock) {
   for (request.segment_count = 1; request.segment_count <= 6; ++request.segment_count) {
     for (request.merge_arity = 2; request.merge_arity <= 6; ++request.merge_arity) {
-      queue.add_job(request, 1000);
+      queue.add_job(request, 1000, TimePoint());
       std::optional<JobResult> result;
       while (queue.find_next_step() != nullptr) result = run_step(queue.take_next_step());
       EXPECT_TRUE(result && verify_as_block_proof(std::get<Proof>(result->result)));
@@ -124,10 +124,10 @@ TEST_F(StepQueueTest, EveryTreeShapeProvesTheBlock) {
 }
 
 TEST_F(StepQueueTest, StepOfACancelledJobDoesNotAffectANewJobWithItsId) {
-  queue.add_job(request, 1000);
+  queue.add_job(request, 1000, TimePoint());
   const Step stale_step = queue.take_next_step();
   queue.cancel_all_jobs();
-  queue.add_job(request, 1000);
+  queue.add_job(request, 1000, TimePoint());
   EXPECT_FALSE(run_step(stale_step));
   EXPECT_EQ(queue.count_waiting_steps(), 1U);
 

@@ -5,6 +5,7 @@
 #include "membership/epoch_tracker.hpp"
 #include "prover/proof_system.hpp"
 #include "prover/step_queue.hpp"
+#include "runtime/step_timer.hpp"
 
 namespace proofledger {
 namespace {
@@ -14,6 +15,9 @@ constexpr size_t queued_size_min = size_t{128} << 20;
 constexpr size_t queued_size_per_transaction = 4096;
 /// While several producers wait, the home producer gets this many threads for each one of another.
 constexpr uint32_t home_share_factor = 16;
+
+/// By StepKind.
+constexpr std::array step_names{"prover_merge", "prover_split", "prover_segment"};
 
 struct ProducerQueue {
   StepQueue steps;
@@ -121,6 +125,7 @@ class Prover final : public Node {
   NodeStatus get_status() const override {
     NodeStatus status{.is_ready = !is_draining_, .numbers = counters_};
     tracker_.add_status(status);
+    timer_.add_status(status, "proving");
     status.numbers["thread_count"] = thread_count_;
     status.numbers["running_jobs"] = running_count_;
     uint64_t& queued_count = status.numbers["queued_jobs"];
@@ -141,7 +146,7 @@ class Prover final : public Node {
       return {};
     }
     fit_segment_count(job);
-    queues_[producer_index].steps.add_job(std::move(job), encoded_size);
+    queues_[producer_index].steps.add_job(std::move(job), encoded_size, runtime_.scheduler.get_time());
     return_job_if_over_quota(producer_index, job_id);
     start_steps();
     return {};
@@ -203,6 +208,7 @@ class Prover final : public Node {
   void start_step(uint32_t producer_index) {
     last_service_time_ = queues_[producer_index].service_time = get_service_time(producer_index);
     auto step = std::make_shared<const Step>(queues_[producer_index].steps.take_next_step());
+    if (step->kind == StepKind::segment) timer_.record_step("prover_segment_wait", step->arrival_time);
     ++running_count_;
     ++queues_[producer_index].running_count;
     running_segment_count_ += step->kind == StepKind::segment;
@@ -211,6 +217,7 @@ class Prover final : public Node {
     const auto finish_thread = [this, step, running, producer_index, start_time = runtime_.scheduler.get_time()] {
       if (--running->pending_thread_count > 0) return;
       queues_[producer_index].service_time += runtime_.scheduler.get_time() - start_time;
+      timer_.record_step(step_names[static_cast<size_t>(step->kind)], start_time);
       finish_step(producer_index, *step, std::move(running->output));
     };
     workers_.submit([epoch = epoch_, step, running] { running->output = run_step(*epoch, *step); }, finish_thread);
@@ -224,6 +231,7 @@ class Prover final : public Node {
     running_segment_count_ -= step.kind == StepKind::segment;
     if (output) count_step(step);
     if (std::optional<JobResult> result = queues_[producer_index].steps.finish_step(step, std::move(output))) {
+      timer_.record_step(step.is_merge_job ? "prover_merge_job" : "prover_witness_job", step.arrival_time);
       counters_["rejected_jobs_total"] += std::holds_alternative<Error>(result->result);
       send_response(producer_index, std::move(*result));
     }
@@ -254,6 +262,7 @@ class Prover final : public Node {
   uint32_t slot_count_;
   JobQueue& workers_;
   EpochTracker tracker_;
+  StepTimer timer_{runtime_.scheduler};
   std::shared_ptr<const EpochState> epoch_;
   std::vector<ProducerQueue> queues_;
   bool is_draining_ = false;

@@ -37,10 +37,12 @@ void StepQueue::Job::add_subtree(TreeNode root, size_t leaf_count, size_t arity)
   }
 }
 
-void StepQueue::add_job(JobRequest request, size_t encoded_size) {
+void StepQueue::add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time) {
   const auto [entry, is_new] = jobs_.try_emplace(request.job_id, Job{.id = request.job_id, .sequence = ++job_count_});
   if (!is_new) return;
   Job& job = entry->second;
+  job.arrival_time = arrival_time;
+  job.is_merge = std::holds_alternative<MergeInput>(request.input);
   if (auto* merge = std::get_if<MergeInput>(&request.input)) {
     job.height = merge->children.front().statement.begin.sealed_block.height + 1;
     job.add_subtree({}, merge->children.size(), request.merge_arity);
@@ -57,9 +59,9 @@ void StepQueue::add_job(JobRequest request, size_t encoded_size) {
 }
 
 void StepQueue::add_step(const Job& job, StepKind kind, size_t node_index, JobInput input) {
-  steps_.emplace(
-      StepKey(kind, job.height, job.sequence, node_index),
-      Step{kind, job.id, job.sequence, node_index, std::move(input), static_cast<uint32_t>(job.leaf_indexes.size())});
+  steps_.emplace(StepKey(kind, job.height, job.sequence, node_index),
+                 Step{kind, job.id, job.sequence, node_index, std::move(input),
+                      static_cast<uint32_t>(job.leaf_indexes.size()), job.arrival_time, job.is_merge});
 }
 
 void StepQueue::add_proof(Job& job, size_t node_index, Proof proof) {

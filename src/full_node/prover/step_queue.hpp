@@ -19,6 +19,9 @@ struct Step {
   size_t node_index = 0;
   JobInput input;
   uint32_t segment_count = 1;
+  /// Of the job.
+  TimePoint arrival_time;
+  bool is_merge_job = false;
 };
 
 /// A split returns witnesses, and the other steps a proof.
@@ -31,7 +34,7 @@ Status validate_job_size(const JobRequest& request, const ProofProfile& profile)
 class StepQueue {
  public:
   /// `request` has passed validate_job_size(). It is ignored if a job with its id is in progress.
-  void add_job(JobRequest request, size_t encoded_size);
+  void add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time);
   void cancel_job(uint64_t job_id);
   void cancel_all_jobs();
   std::vector<uint64_t> list_unstarted_jobs() const;
@@ -58,6 +61,8 @@ class StepQueue {
     uint64_t sequence = 0;
     Height height = 0;
     size_t size = 0;
+    TimePoint arrival_time;
+    bool is_merge = false;
     bool is_started = false;
     /// The root is first.
     std::vector<TreeNode> nodes;

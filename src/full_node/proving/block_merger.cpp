@@ -17,11 +17,14 @@ void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof
     }
     proofs.push_back(*piece);
   }
-  context_.provers.merge_proofs(task, std::move(proofs), [this, key](Result<Proof> proof) {
-    tasks_.erase(key);
-    if (proof) return context_.proofs.publish_proof(std::move(*proof));
-    context_.holder.runtime.logger.error("cannot merge the proofs of block {}: {}", key.height, proof.error().message);
-  });
+  context_.provers.merge_proofs(task, std::move(proofs),
+                                [this, key, start_time = context_.holder.get_time()](Result<Proof> proof) {
+                                  context_.record_step("block_merge", start_time);
+                                  tasks_.erase(key);
+                                  if (proof) return context_.proofs.publish_proof(std::move(*proof));
+                                  context_.holder.runtime.logger.error("cannot merge the proofs of block {}: {}",
+                                                                       key.height, proof.error().message);
+                                });
 }
 
 void BlockMerger::resolve_conflict(const BlockKey& key, uint32_t transaction_index) {

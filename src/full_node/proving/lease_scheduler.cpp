@@ -34,11 +34,13 @@ void LeaseScheduler::publish_grant(const LeaseGrant& grant) const {
 }
 
 void LeaseScheduler::update(Height proven_height) {
+  grant_times_.erase(grant_times_.begin(), grant_times_.upper_bound(proven_height));
   for (Height height = proven_height + 1; context_.is_provable(height); ++height) {
     const Block& block = context_.get_block(height);
     LeaseGrant grant{.view = view_, .block = block.get_key()};
     const bool is_leased = schedule_block(block, height == proven_height + 1, grant.leases);
     if (!grant.leases.empty()) {
+      grant_times_.try_emplace(height, context_.holder.get_time());
       // For an older block, a probed producer would have to move its state tree back.
       if (!table_.has_leases_above(height)) add_probes(grant.block, grant.leases);
       grant.leased_height = is_leased ? height : height - 1;
@@ -82,7 +84,9 @@ bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vec
     lease_duration_ = table_.estimate_lease(leases.back()).duration;
     index = leases.back().range.end;
   }
-  if (is_proven && pieces.size() > 1) merger_.merge_block(key, pieces);
+  if (!is_proven) return true;
+  if (const auto entry = grant_times_.extract(key.height)) context_.record_step("block_leases", entry.mapped());
+  if (pieces.size() > 1) merger_.merge_block(key, pieces);
   return true;
 }
 

@@ -60,6 +60,8 @@ class LeaseScheduler {
   /// True if the last update left a range without a lease.
   bool has_backlog_ = false;
   uint64_t repeated_transaction_count_ = 0;
+  /// When each block whose ranges are not all proven was first leased.
+  std::map<Height, TimePoint> grant_times_;
 };
 
 }  // namespace proofledger

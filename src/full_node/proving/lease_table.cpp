@@ -98,6 +98,7 @@ bool LeaseTable::retire_if_ended(const BlockKey& key, const Record& record) {
 
 void LeaseTable::retire_lease(const Record& record, bool is_delivered) {
   if (is_delivered) {
+    context_.record_step("lease_round_trip", record.grant_time);
     lessees_.finish_assignment(record.assignment);
   } else {
     lessees_.cancel_assignment(record.assignment);

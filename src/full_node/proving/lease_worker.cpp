@@ -11,7 +11,8 @@ constexpr size_t task_count_max = 4096;
 
 void LeaseWorker::add_lease(const BlockKey& block, const Lease& lease) {
   if (tasks_.size() >= task_count_max) return;
-  tasks_.try_emplace({block, lease.range}, Task{.segment_size = context_.costs.clamp_segment_size(lease.segment_size)});
+  tasks_.try_emplace({block, lease.range}, Task{.segment_size = context_.costs.clamp_segment_size(lease.segment_size),
+                                                .grant_time = context_.holder.get_time()});
   if (lease.is_probe) probe_key_ = {block, lease.range};
 }
 
@@ -62,6 +63,7 @@ void LeaseWorker::update() {
 void LeaseWorker::start_task(const TaskKey& key, Task& task) {
   task.id = context_.provers.create_task();
   task.start_time = context_.holder.get_time();
+  context_.record_step("lease_wait", task.grant_time);
   const uint32_t segment_count = std::min(
       key.range.get_size(),
       context_.costs.count_segments(context_.get_range_weight(key.block.height, key.range), task.segment_size));
@@ -95,6 +97,7 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
   const SegmentRange witness_range{key.block.height, range.begin, std::min(range.end, transaction_count)};
   context_.pipeline.build_witness(witness_range, [=, this](SegmentWitness witness) {
     if (!is_running(key, id)) return;
+    context_.record_step(range.begin == key.range.begin ? "first_witness" : "later_witness", tasks_.at(key).start_time);
     // Senders with many nonce ranges can make a witness exceed the message size.
     if (range.get_size() > 1 && estimate_witness_size(witness) > job_input_size_max) {
       return prove_range(key, id, range, {(segment_count + 1) / 2, std::max(segment_count / 2, 1U)}, on_done);
@@ -110,6 +113,7 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
 }
 
 void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
+  context_.record_step("lease", tasks_.at(key).grant_time);
   tasks_.erase(key);
   context_.holder.request_update();
   if (proof) {

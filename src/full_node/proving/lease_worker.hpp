@@ -41,6 +41,7 @@ class LeaseWorker {
     uint32_t segment_size = 0;
     /// 0 until the task starts.
     TaskId id = 0;
+    TimePoint grant_time;
     TimePoint start_time;
   };
 

@@ -358,6 +358,8 @@ void ProverPool::handle_verified_result(uint32_t prover_index, uint64_t job_id, 
 }
 
 void ProverPool::finish_job(JobIterator job, Result<Proof> result) {
+  timer_.record_step(job->second.size.transaction_count > 0 ? "witness_job" : "merge_job",
+                     job->second.first_dispatch_time);
   const ProofCallback on_done = std::move(job->second.on_done);
   remove_job(job);
   on_done(std::move(result));

@@ -5,6 +5,7 @@
 #include "availability/peer_table.hpp"
 #include "proof/epoch_verifier.hpp"
 #include "proving/worker_tracker.hpp"
+#include "runtime/step_timer.hpp"
 
 namespace proofledger {
 
@@ -49,6 +50,8 @@ class ProverPool {
   uint32_t count_preferred_threads() const { return count_threads(list_preferred_provers()); }
   uint32_t count_connected_threads() const;
   bool is_connected(uint32_t prover_index) const { return provers_[prover_index].thread_count > 0; }
+  StepTimer& get_timer() { return timer_; }
+  const StepTimer& get_timer() const { return timer_; }
   uint64_t get_repeated_job_count() const { return repeated_job_count_; }
 
  private:
@@ -115,6 +118,7 @@ class ProverPool {
   JobQueue& verify_queue_;
   std::vector<Prover> provers_;
   WorkerTracker tracker_;
+  StepTimer timer_{context_.runtime.scheduler};
   std::map<uint64_t, Job> jobs_;
   uint64_t job_count_ = 0;
   uint64_t task_count_ = 0;

@@ -14,6 +14,10 @@ struct ProvingContext {
   ProverPool& provers;
   ProofPool& proofs;
 
+  void record_step(std::string_view name, TimePoint start_time) const {
+    provers.get_timer().record_step(name, start_time);
+  }
+
   /// `height` is that of a block in the tail.
   const Block& get_block(Height height) const { return *pipeline.get_block(height).ordered->block; }
 

@@ -204,6 +204,7 @@ std::vector<uint32_t> ProvingService::list_absent_provers() const {
 }
 
 void ProvingService::add_status(NodeStatus& status, uint64_t wall_time_ms) const {
+  provers_.get_timer().add_status(status, "proving");
   status.numbers["proven_height"] = get_proven_height();
   status.numbers["prover_threads"] = provers_.count_owned_threads();
   status.numbers["connected_prover_threads"] = provers_.count_connected_threads();

@@ -209,6 +209,7 @@ const std::vector<CatalogEntry> catalog{
     {"network_*_received_bytes_total", "TLS records received", "network_received_bytes_total", "peer_role"},
     {"protocol_thread_cpu_microseconds_total", "CPU time of the protocol thread", "protocol_thread_cpu_seconds_total",
      "", 1e6},
+    {"proving_*_seconds", "Duration of this step of the proving stage"},
     {"stage_*_seconds", "Time that a transaction spends in this stage at a producer"},
 };
 
