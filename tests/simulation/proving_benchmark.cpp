@@ -1,5 +1,6 @@
 #include "simulation/proving_benchmark.hpp"
 
+#include <numeric>
 #include <ranges>
 
 #include "api/messages.hpp"
@@ -159,6 +160,8 @@ class ProvingBenchmark {
       return std::all_of(members_.begin(), members_.begin() + producer_count,
                          [](const ClusterMember& member) { return member.get_status().is_ready; });
     });
+    shared_hosts_.emplace(simulator_, options_.hosts, options_.seed, options_.scale,
+                          static_cast<uint32_t>(options_.transfers_per_second * options_.producer.block_interval / 1s));
     client_rate_ = static_cast<double>(options_.transfers_per_second) / options_.scale / producer_count;
     run_for(options_.warm_up_duration);
     const size_t first_index = samples_.size() - 1;
@@ -186,10 +189,26 @@ class ProvingBenchmark {
     report.merge_overhead_percent = 100 * total.merge_seconds / total.segment_seconds;
     report.repeated_core_seconds =
         std::max(total.segment_seconds - get_segment_seconds(samples_.back().finalized_count), 0.0);
+    report.step_means_ms = compute_step_means();
     return report;
   }
 
  private:
+  std::map<std::string, double> compute_step_means() const {
+    std::map<std::string, double> means;
+    std::map<std::string, uint64_t> counts;
+    for (const ClusterMember& member : members_) {
+      if (!member.host.is_running()) continue;
+      for (const auto& [name, histogram] : member.get_status().histograms) {
+        if (!name.starts_with("proving_")) continue;
+        means[name] += 1000 * histogram.sum_seconds;
+        counts[name] += std::reduce(histogram.bucket_counts.begin(), histogram.bucket_counts.end());
+      }
+    }
+    for (auto& [name, mean] : means) mean /= static_cast<double>(counts[name]);
+    return means;
+  }
+
   ClusterMember& get_prover(uint32_t index) { return members_[producer_count + (index % options_.prover_count)]; }
 
   double get_segment_seconds(uint64_t transaction_count) const {
@@ -303,6 +322,7 @@ class ProvingBenchmark {
   TestChain chain_;
   Deployment deployment_;
   Simulator simulator_;
+  std::optional<SharedHosts> shared_hosts_;
   uint32_t leader_index_;
   /// Producers, then provers, then validators.
   std::deque<ClusterMember> members_;

@@ -4,9 +4,11 @@
 // 20 ms apart, 32 provers, and four validators.
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "producer/settings.hpp"
+#include "simulation/shared_hosts.hpp"
 
 namespace proofledger {
 
@@ -50,6 +52,7 @@ struct ProvingBenchmarkOptions {
   /// Makes the leader pace proofs as it does for 4,000 validators.
   bool has_relays = false;
   ProducerSettings producer;
+  SharedHostOptions hosts;
 };
 
 struct ProvingBenchmarkReport {
@@ -79,6 +82,8 @@ struct ProvingBenchmarkReport {
   double ordered_rate = 0;
   /// Most transfers that were ordered but not final, over the whole run.
   uint64_t peak_tail_size = 0;
+  /// The mean of each histogram of the proving stage, over all nodes and the whole run.
+  std::map<std::string, double> step_means_ms;
 };
 
 /// Throws CheckFailure unless every ordered transfer becomes final.

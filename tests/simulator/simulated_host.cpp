@@ -132,7 +132,7 @@ void SimulatedHost::schedule(Duration delay, Callback callback) {
 
 JobQueue& SimulatedHost::create_job_queue(std::string_view name, unsigned thread_count) {
   PROOFLEDGER_ASSERT(thread_count > 0, "thread_count of job queue {} is 0", name);
-  return *job_queues_.emplace_back(std::make_unique<SimulatedJobQueue>(*this, thread_count));
+  return *job_queues_.emplace_back(std::make_unique<SimulatedJobQueue>(*this, name, thread_count));
 }
 
 void SimulatedHost::schedule_callback_id(Duration delay, uint64_t callback_id) {

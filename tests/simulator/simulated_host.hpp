@@ -27,6 +27,8 @@ struct HostSettings {
   uint64_t disk_bytes_per_second = 0;
   /// Virtual time that passes per unit of CpuBurner time.
   double cpu_slowdown = 1;
+  /// If set, it returns the time of a job of the named queue, in place of `duration`.
+  std::function<Duration(std::string_view queue_name, Duration duration)> adjust_job_duration;
   /// Whether signature_cpu_time lengthens jobs.
   bool charges_signatures = false;
   Duration wall_clock_offset{};

@@ -9,7 +9,8 @@ namespace proofledger {
 /// A job occupies one of `thread_count` virtual threads. Its work runs atomically, at one instant of that interval.
 class SimulatedJobQueue final : public JobQueue {
  public:
-  SimulatedJobQueue(SimulatedHost& host, unsigned thread_count) : host_(host), idle_thread_count_(thread_count) {}
+  SimulatedJobQueue(SimulatedHost& host, std::string_view name, unsigned thread_count)
+      : host_(host), name_(name), idle_thread_count_(thread_count) {}
 
   void submit(Callback work, Callback on_done) override {
     waiting_jobs_.push_back({std::move(work), std::move(on_done)});
@@ -33,7 +34,8 @@ class SimulatedJobQueue final : public JobQueue {
   }
 
   void run_work(Job job) {
-    const Duration duration = host_.run_job_work(job.work);
+    Duration duration = host_.run_job_work(job.work);
+    if (host_.settings.adjust_job_duration) duration = host_.settings.adjust_job_duration(name_, duration);
     host_.schedule(duration, [this, on_done = std::move(job.on_done)] {
       ++idle_thread_count_;
       start_next_job();
@@ -42,6 +44,7 @@ class SimulatedJobQueue final : public JobQueue {
   }
 
   SimulatedHost& host_;
+  std::string name_;
   unsigned idle_thread_count_;
   std::deque<Job> waiting_jobs_;
 };

@@ -32,6 +32,7 @@ int run_program(int argc, const char* const* argv) {
   int64_t block_interval_ms = producer.block_interval / 1ms;
   int64_t validator_latency_ms = options.validator_latency / 1ms;
   bool has_header = false;
+  bool prints_steps = false;
   CLI::App app("Measures the proving pipeline of the reference deployment in virtual time.");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed, "Seed of the simulator");
@@ -53,6 +54,10 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--validator-latency-ms", validator_latency_ms, "One-way latency of validators")
       ->check(CLI::Range(10, 1000));
   app.add_flag("--relays", options.has_relays, "Pace proofs as for 4,000 validators");
+  app.add_option("--stall-share-max", options.hosts.stall_share_max, "Share of time for which the worst host stalls")
+      ->check(CLI::Range(0.0, 0.9));
+  app.add_flag("--witness-costs", options.hosts.charges_witnesses, "Charge execution, the state tree and bandwidth");
+  app.add_flag("--steps", prints_steps, "Print the mean of each step to standard error");
   app.add_flag("--header", has_header, "Print the column names first");
   try {
     app.parse(argc, argv);
@@ -66,6 +71,9 @@ int run_program(int argc, const char* const* argv) {
   options.validator_latency = 1ms * validator_latency_ms;
   producer.block_interval = 1ms * block_interval_ms;
   const ProvingBenchmarkReport report = run_proving_benchmark(options);
+  if (prints_steps) {
+    for (const auto& [name, mean_ms] : report.step_means_ms) fmt::print(stderr, "{} {:.1f} ms\n", name, mean_ms);
+  }
   if (has_header) {
     fmt::print(
         "seed,scale,rate,duration_ms,fault,block_interval_ms,segment_size,merge_arity,p50_ms,p99_ms,"
