@@ -86,7 +86,7 @@ NodePtr replace_leaf(const NodePtr& node, uint32_t depth, const Hash& key, const
 }
 
 /// Returns the node at which the path of `key` ends.
-const NodePtr& find_path_end(const NodePtr& node, uint32_t depth, const Hash& key) {
+NodePtr find_path_end(const NodePtr& node, uint32_t depth, const Hash& key) {
   const Branch* branch = get_branch(node);
   return branch != nullptr ? find_path_end(branch->children.at(get_key_bit(key, depth)), depth + 1, key) : node;
 }
@@ -160,7 +160,7 @@ NodePtr read_node(Reader& reader, uint8_t tag, std::vector<size_t>& path) {
     children.at(side) = read_node(reader, reader.read<uint8_t>(), path);
     path.pop_back();
   }
-  const NodePtr branch = join_children(std::move(children));
+  NodePtr branch = join_children(std::move(children));
   if (get_branch(branch) != nullptr && branch->count <= open_reservation_count_max) return branch;
   return fail_reading(reader, "the count of a branch of reservations is out of range");
 }
@@ -216,7 +216,7 @@ bool ReservationSet::is_revealed(const Hash& key) const {
 
 std::optional<uint64_t> ReservationSet::find_expiry_time(const Reservation& reservation) const {
   const Hash key = hash_reservation(reservation);
-  const NodePtr& node = find_path_end(root_, 0, key);
+  const NodePtr node = find_path_end(root_, 0, key);
   PROOFLEDGER_ASSERT(!node || !node->is_hidden, "a reservation of account {} is hidden", reservation.payer);
   // Only the invented state of a witness has a reservation above the total.
   if (!node || get_leaf_key(node) != key || reservation.amount > amount_) return std::nullopt;
