@@ -422,21 +422,21 @@ class DamagedHoldersTest : public DamagedSnapshotsTest {
   }
 };
 
-/// No holder has the first page.
+/// No holder has the first page, or all blocks with its ids. With those, a snapshot of the genesis would rebuild it.
 class LostPageTest : public DamagedHoldersTest {
  protected:
-  LostPageTest() : DamagedHoldersTest(/*bucket_index_step=*/0) {}
+  LostPageTest() : DamagedHoldersTest(/*bucket_index_step=*/0) {
+    const std::filesystem::path path = "/data/blocks/00000000000000000001/00000000000000000001.blocks";
+    for (const Damage& damage : damages) {
+      SimulatedFileSystem& disk = damage.holder->host.get_file_system();
+      const uint64_t size = disk.copy_durable_image(path.native()).files.at(path).size();
+      for (uint64_t offset = size / 4; offset < size / 2; offset += 256) disk.flip_bit(path, 8 * offset);
+    }
+  }
 };
 
 TEST_F(LostPageTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
-  for (const Damage& damage : damages) {
-    // A holder that has fallen back to the genesis may snapshot it. With the intact blocks, that rebuilds the page.
-    damage.holder->skips_periodic_snapshots = true;
-    damage.holder->host.crash();
-    SimulatedFileSystem& disk = damage.holder->host.get_file_system();
-    if (const auto path = get_snapshot_path(snapshot_directory, 0); disk.exists(path)) disk.remove_file(path);
-    damage.holder->restart();
-  }
+  for (const Damage& damage : damages) damage.holder->restart();
   cluster.run_for(10s);
   for (const Damage& damage : damages) {
     const DiskImage image = damage.holder->host.get_file_system().copy_durable_image(snapshot_directory);
@@ -451,10 +451,7 @@ TEST_F(LostPageTest, SnapshotsAndPagesStayUntilTheyAreReplaced) {
   SimulatedFileSystem& disk = repaired.holder->host.get_file_system();
   disk.flip_bit(repaired.page_path, repaired.bit_index);
   disk.rename_file(get_quarantine_path(repaired.snapshot_path), repaired.snapshot_path);
-  for (const Damage& damage : damages) {
-    damage.holder->skips_periodic_snapshots = false;
-    damage.holder->restart();
-  }
+  repaired.holder->restart();
   cluster.start_load({.transactions_per_second = 200});
   for (const Damage& damage : std::span(damages).subspan(1)) {
     const SimulatedFileSystem& other_disk = damage.holder->host.get_file_system();
