@@ -31,6 +31,7 @@ BatchExchange::BatchExchange(Dependencies dependencies)
       pooled_transaction_count_max_(dependencies.pooled_transaction_count_max),
       on_block_response_(std::move(dependencies.on_block_response)),
       on_probe_(std::move(dependencies.on_probe)),
+      router_(context_, dependencies.relayed_batch_size_min),
       check_queue_(context_.runtime.scheduler.create_job_queue("batch-check", 2)),
       queued_sizes_(producer_count_max) {
   reset_signers();
@@ -56,7 +57,14 @@ SharedBytes BatchExchange::encode_lane_batch(const HashedBatch& batch, bool is_f
 }
 
 void BatchExchange::publish_batch(BatchPtr batch) {
-  context_.peers.broadcast(Channel::bulk, encode_lane_batch(*batch));
+  BatchRouter::Routes routes = router_.select_routes(*batch);
+  BulkMessage message = LaneBatch{.batch = batch->batch, .recovery_id = fence_.get_confirmed_id()};
+  const SharedBytes direct_message = encode_shared(message);
+  for (const uint32_t index : routes.direct_indexes) context_.peers.send(index, Channel::bulk, direct_message);
+  for (BatchRouter::Relay& relay : routes.relays) {
+    std::get<LaneBatch>(message).relay_recipients = std::move(relay.recipient_indexes);
+    context_.peers.send(relay.holder_index, Channel::bulk, encode_shared(message));
+  }
   pool_.add_batch(context_.self_index, std::move(batch));
   context_.request_update();
 }
@@ -161,24 +169,13 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
                                                          const Signers& signers) {
   auto message = decode<BulkMessage>(bytes);
   PROOFLEDGER_RETURN_IF_ERROR(message);
-  const auto check_lane_batch = [&](LaneBatch& lane_batch) -> Continuation {
-    CheckedBatch checked = check_batch(hash_batch(std::move(lane_batch.batch)), signers);
-    // A forwarder in another epoch knows other producers.
-    if (!checked.signer && !lane_batch.is_forwarded)
-      return tl::unexpected(verify_batch(*signers.chain, *checked.batch).error());
-    return [this, sender_index, checked, is_forwarded = lane_batch.is_forwarded, recovery_id = lane_batch.recovery_id] {
-      if (recovery_id != fence_.get_latest_id()) return;
-      // The forwarder has not seen the batch in any block, and will suspect this leader unless it is ordered again.
-      if (!is_forwarded && pool_.is_recently_finalized(checked.batch->hash)) return;
-      if (checked.batch->governance_change_count > 0 && pool_.get_change_count(sender_index) >= pooled_change_count_max)
-        return;
-      if (pool_.get_transaction_count(sender_index) < pooled_transaction_count_max_) admit_batch(sender_index, checked);
-    };
+  const auto check_lane = [&](LaneBatch& lane_batch) {
+    return check_lane_batch(sender_index, std::move(lane_batch), signers);
   };
   const auto check_block_response = [&](BlockResponse& response) -> Continuation {
     auto hashed = hash_block_response(std::move(response));
     PROOFLEDGER_RETURN_IF_ERROR(hashed);
-    return [this, block = std::move(*hashed)] { on_block_response_(block.manifest, block.batches); };
+    return [this, block = std::move(*hashed)] { handle_fetched_batches(block.manifest, block.batches); };
   };
   const auto check_evidence = [&](InvalidBatchEvidence& evidence) -> Continuation {
     const std::span<const Transaction> transactions = evidence.batch.transactions;
@@ -194,7 +191,48 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
   const auto pass_probe = [&](DelayProbe& probe) -> Continuation {
     return [this, sender_index, probe] { on_probe_(sender_index, probe); };
   };
-  return std::visit(Overloaded{check_lane_batch, check_block_response, check_evidence, pass_probe}, *message);
+  const auto pass_request = [&](DirectBatchRequest&) -> Continuation {
+    return [this, sender_index] { router_.handle_direct_request(sender_index); };
+  };
+  return std::visit(Overloaded{check_lane, check_block_response, check_evidence, pass_probe, pass_request}, *message);
+}
+
+BatchExchange::Continuation BatchExchange::check_lane_batch(uint32_t sender_index, LaneBatch lane_batch,
+                                                            const Signers& signers) {
+  const bool is_relayed_copy = lane_batch.relay_recipients && lane_batch.relay_recipients->empty();
+  const std::vector<uint8_t> recipients = std::move(lane_batch.relay_recipients).value_or(std::vector<uint8_t>());
+  SharedBytes relayed_copy;
+  if (!recipients.empty()) {
+    relayed_copy = encode_shared<BulkMessage>(LaneBatch{
+        .batch = lane_batch.batch, .recovery_id = lane_batch.recovery_id, .relay_recipients = std::vector<uint8_t>()});
+  }
+  CheckedBatch checked = check_batch(hash_batch(std::move(lane_batch.batch)), signers);
+  // A forwarder or a relay in another epoch knows other producers.
+  if (!checked.signer && !lane_batch.is_forwarded && !is_relayed_copy)
+    return tl::unexpected(verify_batch(*signers.chain, *checked.batch).error());
+  return [this, sender_index, checked, recipients, relayed_copy, is_forwarded = lane_batch.is_forwarded,
+          recovery_id = lane_batch.recovery_id] {
+    if (recovery_id != fence_.get_latest_id()) return;
+    // The forwarder has not seen the batch in any block, and will suspect this leader unless it is ordered again.
+    if (!is_forwarded && pool_.is_recently_finalized(checked.batch->hash)) return;
+    if (checked.batch->governance_change_count > 0 && pool_.get_change_count(sender_index) >= pooled_change_count_max)
+      return;
+    // A relayed copy counts for the relay, which so cannot fill the share of another holder.
+    if (pool_.get_transaction_count(sender_index) >= pooled_transaction_count_max_) return;
+    const bool is_new = !pool_.find_batch(checked.batch->hash);
+    admit_batch(sender_index, checked);
+    if (!relayed_copy || !is_new || !pool_.find_batch(checked.batch->hash)) return;
+    for (const uint32_t index : router_.select_recipients(sender_index, *checked.batch, recipients))
+      context_.peers.send(index, Channel::bulk, relayed_copy);
+  };
+}
+
+void BatchExchange::handle_fetched_batches(const Manifest& manifest, const std::vector<BatchPtr>& batches) {
+  for (const BatchPtr& batch : batches) {
+    if (!pool_.find_batch(batch->hash) && !pool_.is_in_tail(batch->hash) && !pool_.is_recently_finalized(batch->hash))
+      router_.request_direct_batches(*batch);
+  }
+  on_block_response_(manifest, batches);
 }
 
 BatchExchange::CheckedBatch BatchExchange::check_transactions(BatchPtr batch, const Signers& signers) {

@@ -3,6 +3,7 @@
 #include <bitset>
 #include <set>
 
+#include "availability/batch_router.hpp"
 #include "availability/evidence_store.hpp"
 #include "availability/fair_job_queue.hpp"
 #include "availability/peer_table.hpp"
@@ -22,6 +23,8 @@ class BatchExchange {
     const RecoveryFence& fence;
     /// Batches from a holder are dropped while the pool has this many transactions from it.
     size_t pooled_transaction_count_max = 0;
+    /// A batch of at least this weight crosses to each other failure domain once.
+    uint32_t relayed_batch_size_min = UINT32_MAX;
     std::function<void(const Manifest&, const std::vector<BatchPtr>&)> on_block_response;
     std::function<void(uint32_t sender_index, const DelayProbe&)> on_probe;
   };
@@ -30,6 +33,7 @@ class BatchExchange {
 
   /// Drops the lanes of the producers that have left since `previous`, and the evidence against them.
   void start_epoch(const ChainContext& previous);
+  void set_leader(uint32_t leader_index) { router_.set_leader(leader_index); }
   /// Adds a batch of this producer's lane to the pool and sends it to all holders.
   void publish_batch(BatchPtr batch);
   /// Sends this producer's unordered batches and all evidence to a holder that has connected.
@@ -69,6 +73,8 @@ class BatchExchange {
 
   void reset_signers();
   SharedBytes encode_lane_batch(const HashedBatch& batch, bool is_forwarded = false) const;
+  Continuation check_lane_batch(uint32_t sender_index, LaneBatch lane_batch, const Signers& signers);
+  void handle_fetched_batches(const Manifest& manifest, const std::vector<BatchPtr>& batches);
   static CheckedBatch check_transactions(BatchPtr batch, const Signers& signers);
   static CheckedBatch check_batch(BatchPtr batch, const Signers& signers);
   Continuation check_message(uint32_t sender_index, ByteSpan bytes, const Signers& signers);
@@ -85,6 +91,7 @@ class BatchExchange {
   size_t pooled_transaction_count_max_;
   std::function<void(const Manifest&, const std::vector<BatchPtr>&)> on_block_response_;
   std::function<void(uint32_t sender_index, const DelayProbe&)> on_probe_;
+  BatchRouter router_;
   FairJobQueue check_queue_;
   /// For each holder, the bytes of its messages in check_queue_.
   std::vector<size_t> queued_sizes_;

@@ -5,6 +5,11 @@
 namespace proofledger {
 namespace {
 
+enum class BatchRoute : uint8_t { direct, forwarded, relayed };
+constexpr BatchRoute get_last_enumerator(BatchRoute) {
+  return BatchRoute::relayed;
+}
+
 void write_packed_batch(Writer& writer, const Batch& batch) {
   writer.write(batch.position);
   write_packed_transactions(writer, batch.transactions);
@@ -23,13 +28,22 @@ Batch read_packed_batch(Reader& reader) {
 
 void LaneBatch::encode_to(Writer& writer) const {
   write_packed_batch(writer, batch);
-  writer.write(is_forwarded);
+  if (relay_recipients) {
+    writer.write(BatchRoute::relayed);
+    writer.write(*relay_recipients);
+  } else {
+    writer.write(is_forwarded ? BatchRoute::forwarded : BatchRoute::direct);
+  }
   if (recovery_id != RecoveryId{}) writer.write(recovery_id);
 }
 
 void LaneBatch::decode_from(Reader& reader) {
   batch = read_packed_batch(reader);
-  reader.read(is_forwarded);
+  const auto route = reader.read<BatchRoute>();
+  is_forwarded = route == BatchRoute::forwarded;
+  relay_recipients.reset();
+  if (route == BatchRoute::relayed) reader.read(relay_recipients.emplace());
+  if (relay_recipients && relay_recipients->size() > producer_count_max) reader.fail("a batch has too many recipients");
   recovery_id = {};
   if (reader.get_remaining_size() == 0) return;
   reader.read(recovery_id);

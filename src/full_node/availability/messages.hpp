@@ -197,8 +197,11 @@ struct LaneBatch {
   Batch batch;
   /// True if the sender relays the batch to a leader that has not ordered it.
   bool is_forwarded = false;
-  /// The last recovery that the sender has confirmed.
+  /// The last recovery that the sender has confirmed. A relay keeps that of the batch's producer.
   RecoveryId recovery_id;
+  /// From the batch's producer: the holders to which the receiver relays the batch. Empty in the relay's copies. Absent
+  /// if `is_forwarded`.
+  std::optional<std::vector<uint8_t>> relay_recipients;
 
   /// Transactions have the packed encoding. A default recovery_id is omitted, so this must end its message.
   void encode_to(Writer& writer) const;
@@ -228,6 +231,9 @@ struct DelayProbe {
   bool is_response = false;
 };
 
-using BulkMessage = std::variant<LaneBatch, BlockResponse, InvalidBatchEvidence, DelayProbe>;
+/// The sender had to fetch a batch of the receiver's lane, and asks for the next ones without a relay.
+struct DirectBatchRequest {};
+
+using BulkMessage = std::variant<LaneBatch, BlockResponse, InvalidBatchEvidence, DelayProbe, DirectBatchRequest>;
 
 }  // namespace proofledger

@@ -48,6 +48,7 @@ Sequencer::Sequencer(const Dependencies& dependencies)
                  .evidence_store = evidence_store_,
                  .fence = fence_,
                  .pooled_transaction_count_max = pooled_backlog_factor * lane_backlog_max_,
+                 .relayed_batch_size_min = dependencies.settings.relayed_batch_size_min,
                  .on_block_response =
                      [this](const Manifest& manifest, const std::vector<BatchPtr>& batches) {
                        fetcher_.handle_batches(manifest, batches);
@@ -96,6 +97,7 @@ void Sequencer::start_view(const ActiveView& view) {
   monitor_.reset();
   writer_.get_fork_meter().start_view(view.leader, (holder_context_.chain->leader_candidates.size() - 1) / 3);
   fetcher_.set_leader(view.leader);
+  exchange_.set_leader(view.leader);
   if (view.leader == holder_context_.self_index) {
     leader_.emplace(context_, view, follows_working_view);
   } else {

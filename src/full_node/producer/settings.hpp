@@ -23,6 +23,10 @@ struct ProducerSettings {
   Duration queue_delay_max = 400ms;
   /// Longest time that a transaction waits for its batch to be sealed. A busy lane doubles it.
   Duration batch_interval = 5ms;
+  /// A batch of at least this many transactions crosses to each other failure domain once, and is relayed there. 1
+  /// saves the most traffic between sites, but at low rates a failed relay would cost fetches for little gain. See
+  /// journal/decisions/ordering/batch-relays.md.
+  uint32_t relayed_batch_size_min = 128;
   /// Shortest interval between two blocks that are not full.
   Duration block_interval = 50ms;
   /// Interval between the empty blocks of an idle ledger, which let transactions expire.
@@ -88,6 +92,7 @@ struct ProducerSettings {
     visit("tail_memory_max_mib", tail_memory_max_mib, 1, UINT32_MAX);
     visit("queue_delay_max_ms", queue_delay_max);
     visit("batch_interval_ms", batch_interval);
+    visit("relayed_batch_size_min", relayed_batch_size_min, 1, UINT32_MAX);
     visit("block_interval_ms", block_interval, 0ms, 5000ms);
     visit("idle_block_interval_ms", idle_block_interval);
     visit("segment_size", segment_size);
