@@ -5,6 +5,7 @@
 #include <sodium.h>
 
 #include "crypto/ed25519_bulk.hpp"
+#include "crypto/ed25519_member.hpp"
 
 namespace proofledger {
 namespace {
@@ -40,11 +41,12 @@ void verify_with_libsodium(benchmark::State& state) {
   }
 }
 
+template <auto verify>
 void verify_singly(benchmark::State& state) {
   const Inputs inputs(state);
   while (state.KeepRunning()) {
     for (const auto& [public_key, digest, signature] : inputs.signed_digests)
-      if (!verify_signature(public_key, digest.bytes, signature)) state.SkipWithError("a signature is invalid");
+      if (!verify(public_key, digest.bytes, signature)) state.SkipWithError("a signature is invalid");
   }
 }
 
@@ -69,7 +71,8 @@ void derive_and_sign_list(benchmark::State& state) {
 }
 
 BENCHMARK(verify_with_libsodium)->Args({64, 0});
-BENCHMARK(verify_singly)->Args({64, 0});
+BENCHMARK(verify_singly<verify_signature>)->Args({64, 0});
+BENCHMARK(verify_singly<verify_member_signature>)->Args({16, 0});
 BENCHMARK(verify_list)->ArgsProduct({{1, 8, 64, 512}, {0}})->ArgsProduct({{64, 512, 1024}, {1}});
 BENCHMARK(derive_and_sign_singly)->Args({64, 0});
 BENCHMARK(derive_and_sign_list)->ArgsProduct({{1, 8, 64, 512}, {0}})->ArgsProduct({{64, 512}, {1}});

@@ -11,6 +11,7 @@
 
 #include "base/hex.hpp"
 #include "crypto/ed25519_bulk.hpp"
+#include "crypto/ed25519_member.hpp"
 #include "crypto/ed25519_salted.hpp"
 
 namespace proofledger {
@@ -66,6 +67,7 @@ struct CraftedSignature {
     EXPECT_EQ(crypto_sign_ed25519_verify_detached(signed_digest.signature.bytes.data(), message.bytes.data(),
                                                   sizeof(message), key.bytes.data()) == 0,
               is_valid);
+    EXPECT_EQ(verify_member_signature(signed_digest.public_key, message.bytes, signed_digest.signature), is_valid);
     for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
       // The longer list gets a table of its key.
       for (const size_t count : {2, 16}) {
@@ -102,6 +104,7 @@ TEST(Ed25519Test, RejectsAnotherMessageKeyOrSignature) {
   for (uint8_t& byte : signature.bytes) {
     byte ^= 0x80;
     EXPECT_FALSE(verify_signature(key.get_public_key(), message, signature));
+    EXPECT_FALSE(verify_member_signature(key.get_public_key(), message, signature));
     byte ^= 0x80;
   }
 }
@@ -200,6 +203,7 @@ size_t compare_list_with_libsodium(const std::vector<CraftedSignature>& signatur
 TEST(Ed25519Test, ListOfManyKeysAgreesOnEverySmallOrderComponent) {
   const std::vector<Element> parts = list_small_order_points();
   std::vector<CraftedSignature> signatures;
+  signatures.reserve(768);
   for (size_t index = 0; index < 768; ++index)
     signatures.push_back(craft_signature(index, parts[index % 8], parts[index / 8 % 8]));
   EXPECT_NEAR(static_cast<double>(compare_list_with_libsodium(signatures)), 672, 40);
@@ -217,6 +221,7 @@ TEST(Ed25519Test, ListOfManyKeysAgreesOnEverySmallOrderComponent) {
 
 TEST(Ed25519Test, ErrorsThatCancelInAPlainSumAreFound) {
   std::vector<CraftedSignature> signatures;
+  signatures.reserve(100);
   for (size_t index = 0; index < 100; ++index) signatures.push_back(craft_signature(index));
   ASSERT_EQ(compare_list_with_libsodium(signatures), 0);
   std::swap(signatures[3].response, signatures[70].response);

@@ -5,6 +5,8 @@
 
 #include "base/hex.hpp"
 
+#include "crypto/hash_list.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -66,6 +68,18 @@ TEST(HashTest, HashContiguousMatchesThePublicApiAcrossItsInternalBatches) {
 TEST(HashTest, DomainsSeparateEqualValues) {
   EXPECT_NE(hash_values(HashDomain("first"), 1), hash_values(HashDomain("second"), 1));
   EXPECT_EQ(hash_values(domain, uint8_t{0}, uint16_t{0x0201}), hash_bytes(domain, make_input(3)));
+}
+
+TEST(HashTest, ListEqualsSingleHashesForEverySize) {
+  constexpr HashDomain list_domain("list test");
+  Bytes bytes(1200);
+  for (size_t index = 0; index < bytes.size(); ++index) bytes[index] = static_cast<uint8_t>(index * index / 7);
+  std::vector<ByteSpan> inputs;
+  std::vector<Hash> expected_hashes;
+  expected_hashes.reserve(1100);
+  for (size_t size = 0; size < 1100; ++size)
+    expected_hashes.push_back(hash_bytes(list_domain, inputs.emplace_back(ByteSpan(bytes).subspan(size % 50, size))));
+  EXPECT_EQ(hash_list(list_domain, inputs), expected_hashes);
 }
 
 }  // namespace

@@ -56,3 +56,13 @@ That is 17 to 29%, less than the calculated 40%: the four exponentiations are ch
 Longer lists gain more, so `verifier_batch_size` has doubled.
 
 **The cost:** a list with one forged signature is summed and then verified singly, which takes 1.7 times as long as before by these figures. A list at ingress has one client's transactions.
+
+## Members' keys
+
+Sixteen producers seal 3,200 batches a second, and each checks the signatures of all. With 16 real producers at 60,000 transfers a second, the threads that check batches took a quarter of a producer's CPU time,
+and custody attestations 8% of its protocol thread. Both now use a table that is kept for each member's key: 15 µs instead of 51.
+
+## Signed messages
+
+A transfer's message has two whole blocks and a partial one. BLAKE3's vector code now takes the whole ones. The scalar code's share of a producer's profile fell from 1.4 to 0.4%, and
+of the load generator's from 7.1 to 4.1%.

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/assert.hpp"
+#include "crypto/ed25519_member.hpp"
 #include "crypto/ed25519_salted.hpp"
 #include "crypto/simd/backend.hpp"
 
@@ -34,6 +35,16 @@ Scalar hash_to_scalar(std::initializer_list<ByteSpan> parts) {
   const Scalar scalar = reduce_scalar(digest);
   sodium_memzero(&digest, sizeof(digest));
   return scalar;
+}
+
+/// Returns nothing if the signature's response is not reduced.
+std::optional<simd::Equation> make_equation(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
+  const auto [commitment, response] = std::bit_cast<simd::SignatureParts>(signature);
+  if (reduce_scalar({response}) != response) return std::nullopt;
+  return simd::Equation{.key = {public_key.bytes},
+                        .challenge = hash_to_scalar({commitment.bytes, public_key.bytes, message}),
+                        .response = response,
+                        .claimed_commitment = commitment};
 }
 
 }  // namespace
@@ -92,12 +103,14 @@ bool is_valid_member_key(const PublicKey& public_key) {
 }
 
 bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
-  const auto [commitment, response] = std::bit_cast<simd::SignatureParts>(signature);
-  if (reduce_scalar({response}) != response) return false;
-  const simd::Equation equation{.key = {public_key.bytes},
-                                .challenge = hash_to_scalar({commitment.bytes, public_key.bytes, message}),
-                                .response = response};
-  return simd::portable_backend.compute_commitments({&equation, 1}).front() == commitment;
+  const std::optional<simd::Equation> equation = make_equation(public_key, message, signature);
+  return equation &&
+         simd::portable_backend.compute_commitments({&*equation, 1}).front() == equation->claimed_commitment;
+}
+
+bool verify_member_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
+  const std::optional<simd::Equation> equation = make_equation(public_key, message, signature);
+  return equation && simd::portable_backend.compute_member_commitment(*equation) == equation->claimed_commitment;
 }
 
 }  // namespace proofledger

@@ -14,6 +14,7 @@ int blake3_get_cpu_features();
 #include <bit>
 
 #include "base/assert.hpp"
+#include "crypto/hash_list.hpp"
 #include "crypto/instruction_set.hpp"
 
 namespace proofledger {
@@ -36,9 +37,8 @@ constexpr uint8_t last_block_flags = CHUNK_END | ROOT;
   if (limit == InstructionSet::portable) blake3_cpu_features = 0;
 }
 
-Hash hash_single_chunk(const HashDomain& domain, ByteSpan bytes) {
-  auto state = std::bit_cast<ChainingValue>(domain.key);
-  uint8_t flags = KEYED_HASH | CHUNK_START;
+/// Hashes the rest of an input of one chunk. `flags` are those of the first block of `bytes`.
+Hash finish_chunk(ChainingValue state, ByteSpan bytes, uint8_t flags) {
   for (; bytes.size() > hash_block_size; bytes = bytes.subspan(hash_block_size)) {
     blake3_compress_in_place(state.data(), bytes.data(), hash_block_size, 0, flags);
     flags = KEYED_HASH;
@@ -53,13 +53,43 @@ Hash hash_single_chunk(const HashDomain& domain, ByteSpan bytes) {
 }  // namespace
 
 Hash hash_bytes(const HashDomain& domain, ByteSpan bytes) {
-  if (bytes.size() <= BLAKE3_CHUNK_LEN) return hash_single_chunk(domain, bytes);
+  if (bytes.size() <= BLAKE3_CHUNK_LEN)
+    return finish_chunk(std::bit_cast<ChainingValue>(domain.key), bytes, KEYED_HASH | CHUNK_START);
   blake3_hasher hasher;
   blake3_hasher_init_keyed(&hasher, domain.key.data());
   blake3_hasher_update(&hasher, bytes.data(), bytes.size());
   Hash hash;
   blake3_hasher_finalize(&hasher, hash.bytes.data(), hash.bytes.size());
   return hash;
+}
+
+// BLAKE3's vector code takes only whole blocks, so the last block of each input is hashed by itself.
+std::vector<Hash> hash_list(const HashDomain& domain, std::span<const ByteSpan> inputs) {
+  std::vector<Hash> hashes(inputs.size());
+  std::array<std::vector<size_t>, BLAKE3_CHUNK_LEN / hash_block_size> indexes_by_block_count;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const size_t size = inputs[index].size();
+    if (size > hash_block_size && size <= BLAKE3_CHUNK_LEN) {
+      indexes_by_block_count[(size - 1) / hash_block_size].push_back(index);
+    } else {
+      hashes[index] = hash_bytes(domain, inputs[index]);
+    }
+  }
+  const auto key = std::bit_cast<ChainingValue>(domain.key);
+  for (size_t block_count = 1; block_count < indexes_by_block_count.size(); ++block_count) {
+    const std::vector<size_t>& indexes = indexes_by_block_count[block_count];
+    if (indexes.empty()) continue;
+    std::vector<const uint8_t*> pointers(indexes.size());
+    std::ranges::transform(indexes, pointers.begin(), [&](size_t index) { return inputs[index].data(); });
+    std::vector<ChainingValue> states(indexes.size());
+    blake3_hash_many(pointers.data(), pointers.size(), block_count, key.data(), 0, false, KEYED_HASH, CHUNK_START, 0,
+                     reinterpret_cast<uint8_t*>(states.data()));
+    for (size_t rank = 0; rank < indexes.size(); ++rank) {
+      hashes[indexes[rank]] =
+          finish_chunk(states[rank], inputs[indexes[rank]].subspan(block_count * hash_block_size), KEYED_HASH);
+    }
+  }
+  return hashes;
 }
 
 void hash_many(const HashDomain& domain, std::span<const uint8_t* const> inputs, size_t input_size,

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "crypto/ed25519_bulk.hpp"
+#include "crypto/ed25519_member.hpp"
 
 namespace proofledger {
 namespace {
@@ -30,7 +31,7 @@ Status verify_custody_attestation(const ChainContext& chain, const BlockKey& blo
                                   const CustodyAttestation& attestation) {
   PROOFLEDGER_RETURN_IF_ERROR(check_holder(chain.membership, attestation.producer_index));
   const PublicKey& key = chain.membership.producers[attestation.producer_index].identity_key;
-  if (!verify_signature(key, hash_custody_claim(chain, block, generation).bytes, attestation.signature)) {
+  if (!verify_member_signature(key, hash_custody_claim(chain, block, generation).bytes, attestation.signature)) {
     return make_error("custody_signature_invalid", "custody attestation of producer {} for height {} does not verify",
                       attestation.producer_index, block.height);
   }

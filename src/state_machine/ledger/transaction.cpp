@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "crypto/ed25519_bulk.hpp"
+#include "crypto/hash_list.hpp"
 #include "ledger/cosigner_message.hpp"
 #include "ledger/transaction_format.hpp"
 
@@ -38,11 +39,15 @@ void write_unsigned_transaction(Writer& writer, const Transaction& transaction) 
   write_signed_fields(writer, transaction, replace_cosignatures(transaction.operation, cosignatures));
 }
 
-Hash compute_format_2_message(const Transaction& transaction, const Hash& chain_id, AccountId signer) {
-  Writer writer;
+void write_format_2_message(Writer& writer, const Transaction& transaction, const Hash& chain_id, AccountId signer) {
   writer.write(chain_id);
   writer.write(signer);
   write_unsigned_transaction(writer, transaction);
+}
+
+Hash compute_format_2_message(const Transaction& transaction, const Hash& chain_id, AccountId signer) {
+  Writer writer;
+  write_format_2_message(writer, transaction, chain_id, signer);
   return hash_bytes(format_2_signature_domain, writer.get_bytes());
 }
 
@@ -54,6 +59,30 @@ Hash compute_signed_digest(const Transaction& transaction, const Hash& chain_id)
   writer.write(chain_id);
   write_signed_fields(writer, transaction, transaction.operation);
   return hash_bytes(signature_domain, writer.get_bytes());
+}
+
+/// Returns compute_signed_digest() of each transaction.
+std::vector<Hash> compute_signed_digests(std::span<const Transaction> transactions, const Hash& chain_id) {
+  std::vector<Hash> digests;
+  digests.reserve(transactions.size());
+  Writer writer;
+  for (size_t offset = 0; offset < transactions.size(); offset += hash_batch_size) {
+    const auto group = transactions.subspan(offset, std::min(hash_batch_size, transactions.size() - offset));
+    std::array<size_t, hash_batch_size + 1> offsets{};
+    writer.clear();
+    for (size_t index = 0; index < group.size(); ++index) {
+      if (group[index].format == TransactionFormat::version_2)
+        write_format_2_message(writer, group[index], chain_id, group[index].sender);
+      offsets[index + 1] = writer.get_bytes().size();
+    }
+    std::array<ByteSpan, hash_batch_size> messages;
+    for (size_t index = 0; index < group.size(); ++index)
+      messages[index] = writer.get_bytes().subspan(offsets[index], offsets[index + 1] - offsets[index]);
+    const std::vector<Hash> hashes = hash_list(format_2_signature_domain, std::span(messages).first(group.size()));
+    for (size_t index = 0; index < group.size(); ++index)
+      digests.push_back(messages[index].empty() ? compute_signed_digest(group[index], chain_id) : hashes[index]);
+  }
+  return digests;
 }
 
 /// Unlike compute_signed_message(), it never gives a format 1 cosignature the message of the sender.
@@ -158,12 +187,9 @@ void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id
   PROOFLEDGER_ASSERT(seeds.size() == transactions.size(), "{} seeds for {} transactions", seeds.size(),
                      transactions.size());
   const SigningKeyList keys(std::move(seeds));
-  std::vector<Hash> digests(transactions.size());
-  for (size_t index = 0; index < transactions.size(); ++index) {
+  for (size_t index = 0; index < transactions.size(); ++index)
     transactions[index].public_key = keys.get_public_keys()[index];
-    digests[index] = compute_signed_digest(transactions[index], chain_id);
-  }
-  const std::vector<Signature> signatures = keys.sign_digests(digests);
+  const std::vector<Signature> signatures = keys.sign_digests(compute_signed_digests(transactions, chain_id));
   for (size_t index = 0; index < transactions.size(); ++index) transactions[index].signature = signatures[index];
 }
 
@@ -172,9 +198,10 @@ std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> trans
   std::vector<uint32_t> transaction_indexes;
   digests.reserve(transactions.size());
   transaction_indexes.reserve(transactions.size());
+  const std::vector<Hash> sender_digests = compute_signed_digests(transactions, chain_id);
   for (uint32_t index = 0; index < transactions.size(); ++index) {
     const Transaction& transaction = transactions[index];
-    digests.push_back({transaction.public_key, compute_signed_digest(transaction, chain_id), transaction.signature});
+    digests.push_back({transaction.public_key, sender_digests[index], transaction.signature});
     for (const Cosignature& entry : get_cosignatures(transaction.operation)) {
       digests.push_back(
           {entry.public_key, compute_cosignature_message(transaction, chain_id, entry.account_id), entry.signature});

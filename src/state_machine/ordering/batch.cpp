@@ -1,5 +1,7 @@
 #include "ordering/batch.hpp"
 
+#include "crypto/ed25519_member.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -62,9 +64,9 @@ Status verify_batch(const ChainContext& chain, const HashedBatch& batch) {
     return make_error("batch_size_invalid", "batch has weight {}, expected 1 to {}", batch.weight,
                       batch_transaction_count_max);
   }
-  if (!verify_signature(chain.membership.producers[producer_index].identity_key,
-                        hash_values(batch_signature_domain, chain.chain_id, hash_content(batch)).bytes,
-                        batch.batch.signature)) {
+  if (!verify_member_signature(chain.membership.producers[producer_index].identity_key,
+                               hash_values(batch_signature_domain, chain.chain_id, hash_content(batch)).bytes,
+                               batch.batch.signature)) {
     return make_error("batch_signature_invalid", "batch is not signed by producer {}", producer_index);
   }
   return {};

@@ -5,6 +5,7 @@
 
 #include "base/time.hpp"
 #include "crypto/ed25519_bulk.hpp"
+#include "crypto/ed25519_member.hpp"
 #include "crypto/ed25519_salted.hpp"
 #include "simulator/signature_cost.hpp"
 
@@ -48,6 +49,10 @@ bool is_valid_member_key(const PublicKey& public_key) {
 bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
   signature_cpu_time += 50us;
   return signature == compute_signature(public_key, message);
+}
+
+bool verify_member_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
+  return verify_signature(public_key, message, signature);
 }
 
 std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests, InstructionSet) {

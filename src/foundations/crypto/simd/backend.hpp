@@ -40,6 +40,8 @@ struct Backend {
   std::vector<EncodedPoint> (*multiply_base_point)(std::span<const Scalar> scalars);
   /// Returns [response]B - [challenge]key for each equation, unless the key is rejected or the result has small order.
   std::vector<std::optional<EncodedPoint>> (*compute_commitments)(std::span<const Equation> equations);
+  /// The same for one equation, with a table of its key that is kept for later calls.
+  std::optional<EncodedPoint> (*compute_member_commitment)(const Equation& equation);
   /// Returns -[L]key, a point of small order, unless the key is rejected.
   std::optional<EncodedPoint> (*compute_torsion)(const EncodedPoint& key);
 };

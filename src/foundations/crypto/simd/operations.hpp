@@ -17,6 +17,7 @@ constexpr Radix key_table_radix{5};
 /// The same for a wide table, which is cached. So a list that evicts one costs no more than others.
 constexpr size_t wide_table_count_min = 64;
 constexpr size_t cached_table_count = 16;
+constexpr size_t member_table_count = 256;
 /// From this number of equations on, one sum is faster than one for each.
 constexpr size_t batch_check_count_min = 40;
 
@@ -127,6 +128,13 @@ class EquationEvaluator {
   std::vector<Result> results_;
 };
 
+/// Returns a table of the negated key, or null if the key is rejected.
+PROOFLEDGER_SIMD std::shared_ptr<const PublicTable> build_key_table(const EncodedPoint& encoded_key, Radix radix) {
+  const Point key = broadcast_negated_key(encoded_key);
+  if (split_mask(find_small_order_slots(key))[0] != 0) return nullptr;
+  return std::make_shared<const PublicTable>(key, radix, radix.get_digit_count());
+}
+
 /// Returns a table of the negated key for `equation_count` equations. Returns null if the key is rejected, or if no
 /// table is worth its cost.
 PROOFLEDGER_SIMD std::shared_ptr<const PublicTable> select_key_table(const EncodedPoint& encoded_key,
@@ -136,12 +144,9 @@ PROOFLEDGER_SIMD std::shared_ptr<const PublicTable> select_key_table(const Encod
   if (2 * equation_count <= slot_count) return nullptr;
   std::shared_ptr<const PublicTable> table = cache.find_value(encoded_key);
   if (table || equation_count < key_table_count_min) return table;
-  const Point key = broadcast_negated_key(encoded_key);
-  if (split_mask(find_small_order_slots(key))[0] != 0) return nullptr;
-  const bool is_cached = equation_count >= wide_table_count_min;
-  const Radix radix = is_cached ? wide_radix : key_table_radix;
-  table = std::make_shared<const PublicTable>(key, radix, radix.get_digit_count());
-  if (is_cached) cache.insert_value(encoded_key, table);
+  if (equation_count < wide_table_count_min) return build_key_table(encoded_key, key_table_radix);
+  table = build_key_table(encoded_key, wide_radix);
+  if (table) cache.insert_value(encoded_key, table);
   return table;
 }
 
@@ -171,6 +176,19 @@ std::vector<std::optional<EncodedPoint>> compute_commitments(std::span<const Equ
   return std::move(evaluator).encode_results();
 }
 
+std::optional<EncodedPoint> compute_member_commitment(const Equation& equation) {
+  static auto& cache = *new SharedLruCache<EncodedPoint, PublicTable>(member_table_count);
+  std::shared_ptr<const PublicTable> table = cache.find_value(equation.key);
+  if (!table) {
+    table = build_key_table(equation.key, key_table_radix);
+    if (!table) return std::nullopt;
+    cache.insert_value(equation.key, table);
+  }
+  EquationEvaluator evaluator({&equation, 1});
+  evaluator.evaluate_with_one_key(std::array<size_t, 1>{0}, *table);
+  return std::move(evaluator).encode_results().front();
+}
+
 PROOFLEDGER_SIMD std::optional<EncodedPoint> compute_torsion(const EncodedPoint& encoded_key) {
   const Point key = broadcast_negated_key(encoded_key);
   if (split_mask(find_small_order_slots(key))[0] != 0) return std::nullopt;
@@ -182,7 +200,8 @@ PROOFLEDGER_SIMD std::optional<EncodedPoint> compute_torsion(const EncodedPoint&
 }
 
 /// The static tables of these functions are never destroyed, because other threads can use them during exit().
-constexpr Backend backend{hash_inputs, multiply_base_point, compute_commitments, compute_torsion};
+constexpr Backend backend{hash_inputs, multiply_base_point, compute_commitments, compute_member_commitment,
+                          compute_torsion};
 
 }  // namespace
 }  // namespace proofledger::simd
