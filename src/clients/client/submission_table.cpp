@@ -2,11 +2,18 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "ledger/flat_array.hpp"
+
 namespace proofledger {
 namespace {
 
 TransactionKey get_key(const Submission& submission) {
   return get_transaction_key(submission.transaction);
+}
+
+void prefetch_fields(const SubmissionEntry* entry) {
+  for (size_t offset = 0; offset < sizeof(*entry); offset += 64)
+    prefetch_address(reinterpret_cast<const std::byte*>(entry) + offset);
 }
 
 }  // namespace
@@ -21,6 +28,8 @@ SubmissionEntry& SubmissionTable::add_entry(const Submission& submission, const 
   if (free_entries_.empty()) free_entries_.push_back(&storage_.emplace_back());
   SubmissionEntry& entry = *free_entries_.back();
   free_entries_.pop_back();
+  if (constexpr ptrdiff_t distance = 4; std::ssize(free_entries_) >= distance)
+    prefetch_fields(free_entries_.end()[-distance]);
   entry.next_with_same_key = std::exchange(entries_by_key_[get_key(submission)], &entry);
   entry.submission = submission;
   entry.transaction_hash = transaction_hash;
@@ -57,6 +66,10 @@ void SubmissionTable::append_entries(const TransactionKey& key, std::vector<Subm
   if (head == entries_by_key_.end()) return;
   for (SubmissionEntry* entry = head->second; entry != nullptr; entry = entry->next_with_same_key)
     output.push_back(entry);
+}
+
+void SubmissionTable::prefetch_entry(const TransactionKey& key) const {
+  if (const auto head = entries_by_key_.find(key); head != entries_by_key_.end()) prefetch_fields(head->second);
 }
 
 void SubmissionTable::append_nonce_entries(AccountId sender, NonceRange nonces, std::vector<SubmissionEntry*>& output) {

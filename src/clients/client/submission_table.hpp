@@ -97,6 +97,8 @@ class SubmissionTable {
   SubmissionEntry& add_entry(const Submission& submission, const Hash& transaction_hash);
   void remove_entry(SubmissionEntry& entry);
   void append_entries(const TransactionKey& key, std::vector<SubmissionEntry*>& output) const;
+  /// A loop of these calls overlaps the cache misses that a later use of the keys would have one after another.
+  void prefetch_entry(const TransactionKey& key) const;
   /// Appends nothing for the range of a record that has a payment id.
   void append_nonce_entries(AccountId sender, NonceRange nonces, std::vector<SubmissionEntry*>& output);
   /// Returns the submitted transaction with a payment id that has this hash, or null. Its record names no id.

@@ -8,6 +8,9 @@
 namespace proofledger {
 namespace {
 
+/// The entries of this many records are loaded into the cache together.
+constexpr size_t prefetch_count = 32;
+
 std::map<Hash, const Transaction*> index_by_hash(std::span<const Transaction> transactions) {
   std::map<Hash, const Transaction*> index;
   const std::vector<Hash> hashes = hash_transactions(transactions);
@@ -51,6 +54,11 @@ Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice
 
   std::vector<SubmissionEntry*> entries;
   for (uint32_t offset = 0; offset < proof->records.size(); ++offset) {
+    if (offset % prefetch_count == 0) {
+      const std::span next_records = std::span(proof->records).subspan(offset);
+      for (const OutcomeRecord& next : next_records.first(std::min(prefetch_count, next_records.size())))
+        table_.prefetch_entry({next.sender, next.first_nonce});
+    }
     const OutcomeRecord& record = proof->records[offset];
     // Without the transaction, a conflict cannot be told from the same payment, so the entries keep waiting.
     const Transaction* found = match_record(record, other_transactions, entries);

@@ -10,6 +10,8 @@ constexpr size_t subscriptions_per_key_max = 32;
 /// A transaction that is not executed this long after it entered the lane is ordered again if it is resubmitted.
 constexpr Duration in_flight_timeout = 10s;
 constexpr Duration shard_scan_interval = 100ms;
+/// The subscriptions of this many records are loaded into the cache together.
+constexpr size_t prefetch_count = 32;
 
 }  // namespace
 
@@ -132,7 +134,15 @@ ReceiptDelivery::RequestsByClient ReceiptDelivery::take_consumed_subscriptions(c
   const BlockOutcomes& outcomes = committed.outcomes;
   RequestsByClient requests;
   // Every pending key has a subscription.
-  for (const uint32_t index : table_.filter_records(committed)) {
+  const std::vector<uint32_t> indexes = table_.filter_records(committed);
+  for (size_t rank = 0; rank < indexes.size(); ++rank) {
+    for (size_t next = rank; rank % prefetch_count == 0 && next < std::min(rank + prefetch_count, indexes.size());
+         ++next) {
+      const OutcomeRecord& record = outcomes.records[indexes[next]];
+      prefetch_address(&committed.executed->block->transactions[outcomes.transaction_indexes[indexes[next]]]);
+      table_.prefetch_subscriptions({record.sender, record.first_nonce});
+    }
+    const uint32_t index = indexes[rank];
     const auto take_key = [&](const TransactionKey& key) {
       table_.remove_subscriptions(key, [&](const Subscription& subscription) {
         requests[subscription.client].push_back({index, {key, subscription.transaction_hash}});

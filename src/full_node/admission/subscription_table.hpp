@@ -8,6 +8,7 @@
 #include "api/messages.hpp"
 #include "base/time.hpp"
 #include "ledger/committer.hpp"
+#include "ledger/flat_array.hpp"
 #include "sessions/fair_quota.hpp"
 
 namespace proofledger {
@@ -63,9 +64,16 @@ class SubscriptionTable {
 
   /// The result is valid until the next insertion or removal.
   std::span<Subscription> find_subscriptions(const TransactionKey& key) {
+    if (filter_[get_filter_index(key)] == 0) return {};
     Shard& shard = get_shard(key);
     const auto entry = shard.find(key);
     return entry == shard.end() ? std::span<Subscription>() : std::span(entry->second.data(), entry->second.size());
+  }
+
+  /// A loop of these calls overlaps the cache misses that a later use of the keys would have one after another.
+  void prefetch_subscriptions(const TransactionKey& key) {
+    Shard& shard = get_shard(key);
+    if (const auto entry = shard.find(key); entry != shard.end()) prefetch_address(entry->second.data());
   }
 
   Subscription& insert_subscription(const TransactionKey& key, const Subscription& subscription) {
