@@ -7,6 +7,7 @@ from pathlib import Path
 
 from harness import (DEFAULT_BALANCE, ClusterTestCase, Command, flip_bit, format_payment_path, run_command,
                      send_http_request, wait_until)
+from known_failure import expect_known_failure
 
 PAID_BALANCE = str(DEFAULT_BALANCE - 100)
 
@@ -142,3 +143,34 @@ class DirectoryExportTest(ClusterTestCase):
         for source in (replica_directory / "chain-0", directory):
             export = cluster.run_command("export", "balances", data_directory=source)
             self.assertEqual(export["balances"], expected["balances"])
+
+    def start_and_stop_after_payments(self, **options):
+        """Returns the data directory of a holder, and the height of the last payment."""
+        cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1, **options)
+        cluster.run_command("bench", rate=500, seconds=3, idempotency_keys="uuidv7")
+        height = int(self.assert_payment_applies(cluster)["height"])
+        wait_until("producer-1 has the payment",
+                   lambda: cluster.fetch_node_status("producer-1")["finalized_height"] >= height)
+        cluster.stop()
+        return Path(cluster.get_node("producer-1")["data_directory"]), height
+
+    def test_corrupt_header_does_not_silently_shorten_the_export(self):
+        directory, height = self.start_and_stop_after_payments()
+        path = max(directory.glob("headers/*/*.headers"))
+        flip_bit(path, len(path.read_bytes().rstrip(b"\0")) // 2)
+        command = self.cluster.start_command("export", "balances", data_directory=directory)
+        output, warnings = command.process.communicate()
+        # Every export warns that its state may be old.
+        is_reported = command.process.returncode == 1 or len(warnings.splitlines()) > 1
+        with expect_known_failure("the export takes a corrupt header for the end of the chain"):
+            self.assertTrue(is_reported or json.loads(output)["finalized_height"] >= height, warnings)
+
+    def test_snapshot_with_a_corrupt_page_is_skipped(self):
+        directory, _ = self.start_and_stop_after_payments(set="producer.snapshot_interval_transactions=500")
+        expected = self.cluster.run_command("export", "balances", data_directory=directory)
+        for path in directory.glob("snapshots/*.pages"):
+            for offset in range(256, path.stat().st_size, 256):
+                flip_bit(path, offset)
+        export = self.cluster.start_command("export", "balances", data_directory=directory).wait_for_result()
+        with expect_known_failure("the export fails on a corrupt page, although the blocks give the state"):
+            self.assertEqual(export, expected)
