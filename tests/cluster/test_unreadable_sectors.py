@@ -34,6 +34,17 @@ class UnreadableSectorTest(ClusterTestCase):
             self.cluster.kill_node(HOLDER)
             self.assert_node_starts(HOLDER, self.get_data_directory(HOLDER) / "blocks/final-certificate", offset)
 
+    def test_offsets_and_handovers(self) -> None:
+        self.cluster.run_command("cluster", "add", "validator")
+        directory = self.get_data_directory(HOLDER)
+        wait_until("the hand-over has a spare copy", lambda: any(
+            path.stat().st_size >= PAGE_SIZE for path in directory.glob("handovers.spare")))
+        for path in (directory / "handovers", min(directory.rglob("*.offsets"))):
+            self.cluster.kill_node(HOLDER)
+            self.assert_node_starts(HOLDER, path, 0)
+        self.assertEqual(self.cluster.fetch_node_status(HOLDER)["epoch"], 1)
+        self.assert_audit_passes(self.cluster)
+
     def test_start_id_files(self) -> None:
         # Each payment then needs the vote of VALIDATOR, and so its voting record.
         self.cluster.kill_node("validator-0")

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "history/block_store.hpp"
@@ -249,20 +250,92 @@ TEST_F(UnreadablePageTest, UnreadableFileHeaderAdoptsNoForeignSegment) {
   EXPECT_TRUE(disk.copy_image().files == image.files);
 }
 
-TEST_F(UnreadablePageTest, BadSectorOfAnOldHeaderIsNotFatal) {
+class UnreadableHeaderTest : public UnreadablePageTest {
+ protected:
+  std::unique_ptr<HeaderStore> open_headers() {
+    return HeaderStore::open(file_system, "headers", chain.get_context(), segment_height_count).value();
+  }
+
+  /// Every second header gets a certificate.
+  void write_headers(size_t count) {
+    headers = make_test_headers(chain.get_context().genesis_header, count);
+    const auto store = open_headers();
+    for (Height height = 2; height <= count; height += 2) store->append(make_proof(height - 1, height));
+  }
+
+  FinalityProof make_proof(Height first_height, Height last_height) const {
+    const auto range = std::span(headers).subspan(first_height - 1, last_height - first_height + 1);
+    return chain.make_finality_proof({range.begin(), range.end()});
+  }
+
   const TestChain chain;
-  const auto store = HeaderStore::open(file_system, "headers", chain.get_context(), 32).value();
-  store->append(chain.make_finality_proof(make_test_headers(chain.get_context().genesis_header, 60)));
-  bad_offsets["headers/00000000000000000001/00000000000000000001.headers"] = {page_size};
-  const bool has_thrown = throws_io_error([&] { store->check_heights(std::array<Height, 1>{20}); });
-  expect_known_failure("an unreadable header ends the node after every start", [&] { EXPECT_FALSE(has_thrown); });
+  uint64_t segment_height_count = 64;
+  std::vector<BlockHeader> headers;
+  const std::string stem = "headers/00000000000000000001/00000000000000000001";
+};
+
+TEST_F(UnreadableHeaderTest, BadSectorOfAnOldHeaderIsNotFatal) {
+  write_headers(70);
+  std::vector<Height> heights(headers.size());
+  std::iota(heights.begin(), heights.end(), 1);
+  const DiskImage image = disk.copy_image();
+  for (const std::string& path : {stem + ".headers", stem + ".certificates"}) {
+    for (uint64_t offset = 0; offset < image.files.at(path).size(); offset += page_size) {
+      SCOPED_TRACE(fmt::format("offset {} of {}", offset, path));
+      disk.restore_image(image);
+      bad_offsets = {{path, {offset}}};
+      auto store = open_headers();
+      store->check_heights(heights);
+      ASSERT_TRUE(store->find_damaged_height(0));
+      // The peer has other certificates.
+      for (Height height = 7; height <= headers.size(); height += 7)
+        store->repair_headers(make_proof(height - 6, height));
+      disk.lose_power(PowerLossMode::drop_all);
+      store = open_headers();
+      store->check_heights(heights);
+      EXPECT_EQ(store->find_damaged_height(0), std::nullopt);
+      for (const BlockHeader& header : headers) {
+        const FinalityProof proof = store->read_finality_proof(header.height, 1).value();
+        EXPECT_EQ(proof.headers.front(), header);
+        EXPECT_TRUE(verify_finality_linkage(proof));
+      }
+    }
+  }
+}
+
+TEST_F(UnreadableHeaderTest, DiskWithManyBadSectorsIsFatal) {
+  segment_height_count = 2048;
+  headers = make_test_headers(chain.get_context().genesis_header, 2050);
+  open_headers()->append(make_proof(1, 2050));
+  for (uint64_t index = 1; index < 100; ++index) bad_offsets[stem + ".headers"].insert(index * page_size);
+  const auto store = open_headers();
+  EXPECT_THROW(store->repair_headers(make_proof(1, 2050)), IoError);
+}
+
+TEST_F(UnreadableHeaderTest, BadSectorOfTheNewestHeaderSegmentIsNotFatal) {
+  write_headers(60);
+  bad_offsets[stem + ".headers"] = {page_size};
+  const bool has_thrown = throws_io_error([&] { open_headers(); });
+  expect_known_failure("an unreadable header of the newest segment ends every start",
+                       [&] { EXPECT_FALSE(has_thrown); });
 }
 
 TEST_F(UnreadablePageTest, BadSectorOfAnOffsetFileIsNotFatal) {
-  write_blocks(2);
-  bad_offsets["blocks/00000000000000000001/00000000000000000001.offsets"] = {0};
-  const bool has_thrown = throws_io_error([&] { open_blocks(); });
-  expect_known_failure("an unreadable offset file ends the node after every start", [&] { EXPECT_FALSE(has_thrown); });
+  const auto blocks = write_blocks(3);
+  const std::string path = "blocks/00000000000000000001/00000000000000000001.offsets";
+  bad_offsets[path] = {0};
+  const DiskImage image = disk.copy_image();
+  const auto store = open_blocks();
+  for (const auto& ordered : blocks) EXPECT_TRUE(store->read_block(ordered->block->get_key()));
+  EXPECT_TRUE(disk.copy_image().files == image.files);
+
+  // The file that replaces it has no bad sector.
+  bad_offsets[path].clear();
+  const OrderedBlockPtr appended = create_block(blocks.back()->block->get_key(), 0, {});
+  store->append_blocks({&appended, 1});
+  disk.lose_power(PowerLossMode::drop_all);
+  EXPECT_EQ(open_blocks()->list_blocks(1).size(), 4);
+  for (const auto& ordered : blocks) EXPECT_TRUE(open_blocks()->read_block(ordered->block->get_key()));
 }
 
 TEST_F(UnreadablePageTest, UnlistedBlockIsNotTruncatedAsATornTail) {
@@ -286,8 +359,11 @@ TEST_F(UnreadablePageTest, FailedReadChangesNoHeaderFile) {
   }
   const auto read_headers = [&] {
     const auto store = open_headers();
-    for (const FinalityProof& proof : proofs)
-      EXPECT_EQ(encode(store->read_finality_proof(proof.headers[0].height, 1).value()), encode(proof));
+    for (const FinalityProof& proof : proofs) {
+      const auto stored_proof = store->read_finality_proof(proof.headers[0].height, 1);
+      if (!stored_proof && stored_proof.error().message == "bad sector") throw IoError("bad sector");
+      EXPECT_EQ(encode(stored_proof.value()), encode(proof));
+    }
   };
   read_headers();
   fail_each_page(read_headers);

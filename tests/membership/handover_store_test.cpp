@@ -6,7 +6,6 @@
 
 #include "simulator/simulated_file_system.hpp"
 #include "support/bad_sector_file.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -94,15 +93,46 @@ TEST_F(HandoverStoreTest, RetainedRecordsDoNotFollowAnotherPredecessor) {
   EXPECT_EQ(open_store()->get_chain()->membership_hash, chains[1].make_next_chain(other).get_context().membership_hash);
 }
 
-TEST_F(HandoverStoreTest, BadSectorOfAHandoverIsNotFatal) {
+class UnreadableHandoverTest : public HandoverStoreTest {
+ protected:
+  /// Returns the epoch of a store whose present file has a bad sector at `offset`, or nothing after an IoError.
+  std::optional<Epoch> open_with_bad_sector(uint64_t offset) try {
+    std::set<uint64_t> bad_offsets{offset};
+    const InodeIdentity bad_file = disk.open_file("/data/handovers", OpenMode::read_only)->get_identity();
+    DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
+      return file->get_identity() == bad_file ? std::make_unique<BadSectorFile>(std::move(file), bad_offsets)
+                                              : std::move(file);
+    });
+    return HandoverStore::open(file_system, "/data", chains[0].get_context()).value()->get_chain()->membership.epoch;
+  } catch (const IoError&) {
+    return std::nullopt;
+  }
+};
+
+TEST_F(UnreadableHandoverTest, BadSectorOfAHandoverIsNotFatal) {
+  const auto store = open_store();
+  for (const Handover& handover : handovers) ASSERT_TRUE(store->append({&handover, 1}));
+  ASSERT_TRUE(store->scrub_next_record());
+  disk.lose_power(PowerLossMode::drop_all);
+  const DiskImage image = disk.copy_image();
+  for (uint64_t offset = 0; offset < image.files.at("/data/handovers").size(); offset += RecordLog::page_size) {
+    EXPECT_EQ(open_with_bad_sector(offset), handovers.size());
+    EXPECT_TRUE(disk.copy_image().files == image.files);
+  }
+}
+
+TEST_F(UnreadableHandoverTest, OutdatedSpareCopyHidesNoEpoch) {
   for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
-  std::set<uint64_t> bad_offsets{RecordLog::page_size};
-  DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
-    return std::make_unique<BadSectorFile>(std::move(file), bad_offsets);
-  });
-  expect_known_failure("an unreadable hand-over ends the node at every start", [&] {
-    EXPECT_NO_THROW(HandoverStore::open(file_system, "/data", chains[0].get_context()).value());
-  });
+  const DiskImage image = disk.copy_image();
+  EXPECT_EQ(open_with_bad_sector(3 * RecordLog::page_size), std::nullopt);
+  EXPECT_TRUE(disk.copy_image().files == image.files);
+  EXPECT_EQ(open_with_bad_sector(RecordLog::page_size), handovers.size());
+}
+
+TEST_F(UnreadableHandoverTest, SpareCopyOfAnotherFileIsNotUsed) {
+  for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
+  disk.flip_bit("/data/handovers.spare", 8 * (RecordLog::frame_size + 50));
+  EXPECT_EQ(open_with_bad_sector(RecordLog::page_size), std::nullopt);
 }
 
 /// Fails the reads whose indexes are in [first_index, first_index + failure_count). `read_count` spans all files.
@@ -129,13 +159,13 @@ class FailedReadFile final : public FileDecorator {
 
 TEST_F(HandoverStoreTest, TransientReadErrorsChangeNoByteAndHideNoEpoch) {
   for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
-  const DiskImage image = disk.copy_image();
   FailedReadFile::Schedule schedule;
   DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
     return std::make_unique<FailedReadFile>(std::move(file), schedule);
   });
   ASSERT_TRUE(HandoverStore::open(file_system, "/data", chains[0].get_context()));
   const int read_count = schedule.read_count;
+  const DiskImage image = disk.copy_image();
   for (const int failure_count : {1, 2, 3, 1000}) {
     for (int first_index = 0; first_index < read_count; ++first_index) {
       SCOPED_TRACE(fmt::format("{} failures from read {}", failure_count, first_index));

@@ -1,4 +1,4 @@
-# Open: an unreadable sector outside the blocks ends the producer after every start
+# Open: an unreadable sector in the newest headers ends the producer after every start
 
 **Found by.** A model tester of the core, on version 0.2.0.
 
@@ -26,7 +26,12 @@ it can count as lost until a restart.
 **Fix, for snapshots.** A failed read rejects the snapshot without removing it, so the holder replays or downloads its state. A snapshot that was
 just downloaded and is unreadable still ends the node. `UnreadableSectorTest.test_snapshot` failed without the fix.
 
-**Still open.** Headers are repaired in place, which fails in a bad page, so they need a new file. Reporting an unreadable header as corrupt was
-considered and not implemented: by the code, one transient error would mark its block as missing, and an only copy as lost until a restart.
-Rebuilding an offset file truncates and appends to the block file, which `FailedReadChangesNoBlockFile` forbids after a failed read.
-`BadSectorOfAnOldHeaderIsNotFatal` and `BadSectorOfAnOffsetFileIsNotFatal` are expected to fail.
+**Fix, for offset files.** The segment scans its block file instead, after evicting it from the page cache, and changes no file. Only the next append replaces the
+offset file. An old segment gets no append, so each opening of it costs a scan.
+
+**Fix, for older headers and certificates.** A repair in place fails in a bad page, and a new file would lose the neighbours that a transient error has hidden. So an
+unreadable record counts as damaged, and the verified copy from a peer goes to `headers/replacements`, which readers consult first. As with blocks, one
+transient error on the only copy can make it count as lost until a restart. Beyond 1,024 replacements the node stops.
+
+**Still open.** A start must read the newest segment of headers whole, because any of its records may be the only evidence of a final height, and it appends
+there. `BadSectorOfTheNewestHeaderSegmentIsNotFatal` is expected to fail.

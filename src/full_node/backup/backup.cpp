@@ -20,6 +20,7 @@
 #include "objects/offloaded_height_file.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
+#include "storage/spare_copy.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {
@@ -256,7 +257,7 @@ class BackupWriter {
       for (const fs::path& path : list_files(name)) {
         if (path.string().starts_with("consensus/voting-")) continue;
         const auto file = open_source(options_.data_directory / path);
-        if (!file || path.extension() == ".tmp") continue;
+        if (!file || path.extension() == ".tmp" || path.extension() == spare_copy_extension) continue;
         if (name == "evidence" || name == "consensus" || name == "handovers" || name == "identity" ||
             name == "timestamps" || name == "rules-heights" || name == "unprovable-heights" ||
             name == pruned_timestamps_file_name || name == pruned_height_file_name ||

@@ -13,23 +13,53 @@ constexpr uint64_t checkpoint_interval_size = uint64_t{64} << 20;
 Result<std::unique_ptr<BlockSegment>> BlockSegment::open(const SegmentDirectory& directory, Height first_height) {
   auto blocks = directory.open_log(first_height, block_file_kind);
   PROOFLEDGER_RETURN_IF_ERROR(blocks);
-  auto offsets = directory.open_log(first_height, offset_file_kind);
-  PROOFLEDGER_RETURN_IF_ERROR(offsets);
-  auto segment = std::make_unique<BlockSegment>(directory, first_height, std::move(*blocks), std::move(*offsets));
-  segment->load_offsets();
+  auto segment = std::make_unique<BlockSegment>(directory, first_height, std::move(*blocks));
+  try {
+    PROOFLEDGER_RETURN_IF_ERROR(segment->open_offset_log());
+  } catch (const IoError&) {
+    if (!directory.is_log_unreadable(first_height, offset_file_kind)) throw;
+    segment->scan_offsets();
+    return segment;
+  }
   if (segment->block_log_.get_end_offset() > segment->committed_size_) segment->recover_unlisted_blocks();
   return segment;
 }
 
-BlockSegment::BlockSegment(const SegmentDirectory& directory, Height first_height, RecordLog blocks, RecordLog offsets)
-    : directory_(directory),
-      first_height_(first_height),
-      block_log_(std::move(blocks)),
-      offset_log_(std::move(offsets)) {}
+BlockSegment::BlockSegment(const SegmentDirectory& directory, Height first_height, RecordLog blocks)
+    : directory_(directory), first_height_(first_height), block_log_(std::move(blocks)) {}
+
+Status BlockSegment::open_offset_log() {
+  return directory_.open_log(first_height_, offset_file_kind).map([this](RecordLog&& log) {
+    offset_log_ = std::make_unique<RecordLog>(std::move(log));
+    load_offsets();
+  });
+}
+
+void BlockSegment::scan_offsets() {
+  offset_log_.reset();
+  offsets_.clear();
+  // With the sync below, this leaves only records that are on the disk.
+  block_log_.evict_from_cache(0);
+  uint64_t end_offset = RecordLog::first_record_offset;
+  while (const auto record = block_log_.find_next_record(end_offset)) {
+    offsets_[Reader(record->payload).read<BlockRecordPrefix>().key] = record->offset;
+    end_offset = record->end_offset;
+  }
+  block_log_.sync();
+  directory_.sync_names(first_height_);
+}
+
+void BlockSegment::replace_offset_log() {
+  directory_.remove_log(first_height_, offset_file_kind);
+  directory_.sync_names(first_height_);
+  committed_size_ = RecordLog::first_record_offset;
+  if (const Status status = open_offset_log(); !status) throw IoError(status.error().message);
+  recover_unlisted_blocks();
+}
 
 void BlockSegment::load_offsets() {
   uint64_t end_offset = RecordLog::first_record_offset;
-  while (const auto record = offset_log_.read_record(end_offset)) {
+  while (const auto record = offset_log_->read_record(end_offset)) {
     const auto commit = decode<OffsetRecord>(record->payload);
     if (!commit || commit->committed_size > block_log_.get_end_offset()) break;
     for (const BlockOffset& block : commit->blocks) offsets_[block.key] = block.offset;
@@ -37,10 +67,10 @@ void BlockSegment::load_offsets() {
     end_offset = record->end_offset;
   }
   checkpoint_size_ = committed_size_;
-  if (offset_log_.get_end_offset() == end_offset) return;
+  if (offset_log_->get_end_offset() == end_offset) return;
   // The dropped records must not reappear after a crash, when other blocks may have their offsets.
-  offset_log_.truncate(end_offset);
-  offset_log_.sync();
+  offset_log_->truncate(end_offset);
+  offset_log_->sync();
 }
 
 void BlockSegment::recover_unlisted_blocks() {
@@ -67,6 +97,7 @@ void BlockSegment::recover_unlisted_blocks() {
 }
 
 void BlockSegment::append_blocks(std::span<const OrderedBlockPtr> blocks) {
+  if (!offset_log_) replace_offset_log();
   last_append_offset_ = committed_size_;
   OffsetMap new_offsets;
   for (const OrderedBlockPtr& ordered : blocks) {
@@ -86,9 +117,9 @@ void BlockSegment::commit_blocks(const OffsetMap& new_offsets) {
 
   OffsetRecord commit{.committed_size = committed_size_};
   for (const auto& [key, offset] : new_offsets) commit.blocks.push_back({key, offset});
-  offset_log_.append_record(encode(commit));
+  offset_log_->append_record(encode(commit));
   if (committed_size_ - checkpoint_size_ >= checkpoint_interval_size) {
-    offset_log_.sync();
+    offset_log_->sync();
     checkpoint_size_ = committed_size_;
   }
 

@@ -30,7 +30,7 @@ class BlockSegment {
  public:
   /// Recovers the blocks that the offset file lacks. `directory` must outlive the segment.
   static Result<std::unique_ptr<BlockSegment>> open(const SegmentDirectory& directory, Height first_height);
-  BlockSegment(const SegmentDirectory& directory, Height first_height, RecordLog blocks, RecordLog offsets);
+  BlockSegment(const SegmentDirectory& directory, Height first_height, RecordLog blocks);
 
   void append_blocks(std::span<const OrderedBlockPtr> blocks);
   /// Makes the next reads of the blocks of the last append_blocks() go to the disk. Needs the same exclusion.
@@ -47,7 +47,11 @@ class BlockSegment {
   using OffsetMap = std::map<BlockKey, uint64_t>;
 
   Result<uint64_t> find_offset(const BlockKey& key) const;
+  Status open_offset_log();
   void load_offsets();
+  /// Lists the blocks without the offset file, and changes no file.
+  void scan_offsets();
+  void replace_offset_log();
   void recover_unlisted_blocks();
   /// Syncs the block file, then lists `new_offsets` in the offset file and shows them to readers.
   void commit_blocks(const OffsetMap& new_offsets);
@@ -55,7 +59,8 @@ class BlockSegment {
   const SegmentDirectory& directory_;
   Height first_height_;
   RecordLog block_log_;
-  RecordLog offset_log_;
+  /// Null if the file is unreadable, until the next append replaces it.
+  std::unique_ptr<RecordLog> offset_log_;
   /// Size of the block file at the last commit.
   uint64_t committed_size_ = RecordLog::first_record_offset;
   /// committed_size_ at the last sync of the offset file.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/spare_copy.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -28,11 +30,13 @@ Result<std::unique_ptr<HandoverStore>> HandoverStore::open(FileSystem& file_syst
                                                            const ChainContext& genesis_chain) {
   std::unique_ptr<HandoverStore> store(new HandoverStore(file_system, std::move(data_directory), genesis_chain));
   if (file_system.exists(store->directory_ / file_name)) {
+    restore_unreadable_pages(file_system, store->directory_ / file_name);
     PROOFLEDGER_RETURN_IF_ERROR(store->open_log());
     PROOFLEDGER_RETURN_IF_ERROR(store->load_records());
     if (const std::vector<Handover> handovers = store->take_retained_handovers(); !handovers.empty()) {
       PROOFLEDGER_RETURN_IF_ERROR(store->append(handovers));
     }
+    store->update_spare();
   }
   return store;
 }
@@ -58,7 +62,12 @@ Status HandoverStore::restore_file() {
 Status HandoverStore::scrub_next_record() {
   if (records_.empty()) return {};
   std::ignore = read_handover(scrubbed_record_count_++ % records_.size());
-  return restore_file();
+  return restore_file().map([this] { update_spare(); });
+}
+
+void HandoverStore::update_spare() {
+  // A hand-over is on the path of finality, so append() does not wait for a second sync.
+  if (std::exchange(is_spare_outdated_, false)) update_spare_copy(file_system_, directory_ / file_name);
 }
 
 // Signatures were verified before the records were written. The last header binds the result of all deltas.
@@ -122,6 +131,7 @@ Status HandoverStore::append(std::span<const Handover> handovers) {
     records.push_back({log_->append_record(encode(handover)), hash_content(handover)});
   }
   log_->pad_to_page_boundary();
+  is_spare_outdated_ = true;
   log_->sync();
   // A running replay keeps its own context.
   if (const std::unique_lock lock(replay_mutex_, std::try_to_lock); lock) earlier_chain_ = std::move(ended_chain);
@@ -143,6 +153,7 @@ Status HandoverStore::repair_record(const Handover& handover) {
   }
   log_->write_record(record.offset, encode(handover));
   log_->sync();
+  is_spare_outdated_ = true;
   const std::lock_guard lock(mutex_);
   damaged_epochs_.erase(epoch);
   return {};

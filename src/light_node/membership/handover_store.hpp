@@ -28,7 +28,8 @@ class HandoverStore final : public EpochSource {
   bool has_retained_handovers() const;
   /// Verifies `handover`, whose epoch has ended, and durably rewrites its record. Not concurrent with append().
   Status repair_record(const Handover& handover);
-  /// Restores a deleted file, and reads the next record in cyclic order to find damage. Not concurrent with append().
+  /// Restores a deleted file, updates its spare copy, and reads the next record in cyclic order to find damage. Not
+  /// concurrent with append().
   Status scrub_next_record();
   /// Returns the lowest epoch whose record a read has found corrupt since its last repair. Never waits for I/O.
   std::optional<Epoch> find_damaged_epoch() const;
@@ -52,6 +53,7 @@ class HandoverStore final : public EpochSource {
   Status load_records();
   /// Writes the file back if another process has deleted or replaced it.
   Status restore_file();
+  void update_spare();
   std::optional<Handover> read_handover(Epoch epoch) const;
 
   FileSystem& file_system_;
@@ -60,6 +62,7 @@ class HandoverStore final : public EpochSource {
   /// The file is created with its first record. Readers copy the pointer under `mutex_`.
   std::shared_ptr<RecordLog> log_;
   uint64_t scrubbed_record_count_ = 0;
+  bool is_spare_outdated_ = true;
   /// The intact records that open() found after a damaged one, by the epoch that they end.
   std::map<Epoch, uint64_t> retained_offsets_;
 

@@ -7,6 +7,7 @@
 
 #include "base/assert.hpp"
 #include "storage/header_damage.hpp"
+#include "storage/header_replacements.hpp"
 #include "storage/header_segment.hpp"
 #include "storage/missing_certificates.hpp"
 #include "storage/pending_records.hpp"
@@ -32,6 +33,14 @@ std::optional<Height> find_next_height(const std::set<Height>& heights, Height p
   if (heights.empty()) return std::nullopt;
   const auto next = heights.upper_bound(previous_height);
   return next != heights.end() ? *next : *heights.begin();
+}
+
+/// Returns the Result of `read`, which must write nothing, or "io_error" if it throws IoError.
+template <typename Read>
+std::invoke_result_t<Read> try_read(const Read& read) try {
+  return read();
+} catch (const IoError& error) {
+  return make_error("io_error", "{}", error.what());
 }
 
 std::string format_pruned_hint(const Membership& membership) {
@@ -227,19 +236,27 @@ class SegmentedHeaderStore final : public HeaderStore {
     size_t repaired_count = 0;
     bool is_last_header_uncertified = false;
     CertificatesByHeight replacements;
+    std::vector<HeaderReplacement> unreadable_records;
     for (const BlockHeader& header : proof.headers) {
       if (header.height > last_height) break;
       if (header.height <= pruned_height_) continue;
       // A segment with a foreign file header is left alone.
       const auto segment = open_for_repair(header.height);
       if (!segment) continue;
-      if (const auto record = (*segment)->read_intact_record(header.height)) {
+      const QuorumCertificate* certificate = &header == &proof.headers.back() ? &proof.certificate : nullptr;
+      const auto replacement = replacements_.find_replacement(header.height);
+      if (replacement && (replacement->certificate || certificate == nullptr)) continue;
+      const auto record = try_read([&] { return (*segment)->read_intact_record(header.height); });
+      if (record && !replacement) {
         PROOFLEDGER_ASSERT(record->header == header, "two different headers are final at height {}", header.height);
-        is_last_header_uncertified = &header == &proof.headers.back() && !record->has_certificate();
+        is_last_header_uncertified = certificate != nullptr && !record->has_certificate();
         continue;
       }
       ++repaired_count;
-      const QuorumCertificate* certificate = &header == &proof.headers.back() ? &proof.certificate : nullptr;
+      if (replacement || record.error().code == "io_error") {
+        unreadable_records.push_back({header, certificate != nullptr ? std::optional(*certificate) : std::nullopt});
+        continue;
+      }
       // Only the certificate is corrupt.
       if ((*segment)->read_header(header.height).value_or(HeaderRecord()).header == header) {
         replacements.emplace(header.height, certificate);
@@ -249,6 +266,7 @@ class SegmentedHeaderStore final : public HeaderStore {
       changed_segments.emplace(directory_.get_first_height(header.height), *segment);
     }
     for (const auto& [first_height, segment] : changed_segments) segment->sync();
+    replacements_.add_replacements(unreadable_records, pruned_height_);
     write_lock.unlock();
     // The certificate of the proof replaces those that were lost before it.
     if (is_last_header_uncertified && repaired_count != 0) {
@@ -280,8 +298,12 @@ class SegmentedHeaderStore final : public HeaderStore {
     for (const auto& [height, certificate] : certificates) {
       const auto segment = segments_.find_segment(height, "corrupt");
       if (height <= pruned_height_ || !segment || !(*segment)->is_at_path()) continue;
-      const auto record = (*segment)->read_header(height);
-      if (!record || (record->has_certificate() && (*segment)->read_certificate(*record))) continue;
+      const auto record = try_read([&] { return (*segment)->read_header(height); });
+      if (!record) continue;
+      if (record->has_certificate()) {
+        const auto stored_certificate = try_read([&] { return (*segment)->read_certificate(*record); });
+        if (stored_certificate || stored_certificate.error().code == "io_error") continue;
+      }
       if (entries_by_segment.empty() || entries_by_segment.back().first != *segment)
         entries_by_segment.push_back({*segment, {}});
       records.push_back({record->header, certificate != nullptr ? (*segment)->append_certificate(*certificate) : 0});
@@ -438,7 +460,12 @@ class SegmentedHeaderStore final : public HeaderStore {
       if (!segment) return tl::unexpected(record_damage(height, segment.error()));
       cursor = {first_height, std::move(*segment)};
     }
-    return cursor.segment->read_header(height)
+    if (const auto replacement = replacements_.find_replacement(height)) {
+      if (!replacement->certificate) return Entry{{replacement->header}};
+      // Any offset but 0 will do, because the certificate is loaded.
+      return Entry{{replacement->header, UINT64_MAX}, std::make_shared<QuorumCertificate>(*replacement->certificate)};
+    }
+    return try_read([&] { return cursor.segment->read_header(height); })
         .map([](const HeaderRecord& record) { return Entry{record}; })
         .map_error([&](const Error& error) { return record_damage(height, error); });
   }
@@ -446,7 +473,8 @@ class SegmentedHeaderStore final : public HeaderStore {
   Status load_certificate(Entry& entry) const {
     if (entry.certificate || !entry.record.has_certificate()) return {};
     return segments_.find_segment(entry.record.header.height, "corrupt")
-        .and_then([&](const auto& segment) { return segment->read_certificate(entry.record); })
+        .and_then(
+            [&](const auto& segment) { return try_read([&] { return segment->read_certificate(entry.record); }); })
         .map([&](const QuorumCertificate& certificate) {
           entry.certificate = std::make_shared<QuorumCertificate>(certificate);
         })
@@ -465,7 +493,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     if (height <= pruned_height_) return make_pruned_error(height);
     damaged_heights_.insert(height);
     if (damaged_heights_.size() > damaged_height_count_max) damaged_heights_.erase(std::prev(damaged_heights_.end()));
-    return error;
+    return error.code == "io_error" ? Error{"corrupt", error.message} : error;
   }
 
   /// No height in [begin, end) has a certificate. When the set is full, a later check_heights() finds the run again.
@@ -499,6 +527,8 @@ class SegmentedHeaderStore final : public HeaderStore {
   const Hash chain_id_;
   const BlockHeader genesis_header_;
   mutable SegmentCache<HeaderSegment> segments_{directory_, open_segment_count_max};
+  /// Written under `write_mutex_`.
+  HeaderReplacements replacements_{file_system_, path_, chain_id_};
   StoredFinality initial_finality_;
   /// Null on a validator, whose voting record has its lock.
   std::unique_ptr<FinalityCopyFile> finality_copy_;

@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "storage/height_name.hpp"
+#include "storage/spare_copy.hpp"
 
 namespace proofledger {
 namespace {
@@ -59,6 +60,11 @@ Result<RecordLog> SegmentDirectory::open_log(Height first_height, const SegmentF
   if (!file_system_->exists(path.parent_path())) file_system_->create_directories(path.parent_path());
   return RecordLog::open(*file_system_, path, OpenMode::read_write_create, get_identity(first_height, kind),
                          kind.oldest_version);
+}
+
+bool SegmentDirectory::is_log_unreadable(Height first_height, const SegmentFileKind& kind) const {
+  const auto path = get_log_path(first_height, kind);
+  return file_system_->exists(path) && !is_file_readable(*file_system_->open_file(path, OpenMode::read_only));
 }
 
 void SegmentDirectory::restore_log(Height first_height, const RecordLog& log) const {

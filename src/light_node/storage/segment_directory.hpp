@@ -34,6 +34,8 @@ class SegmentDirectory {
 
   /// Opens or creates a file of a segment. Its name is durable after sync_names().
   Result<RecordLog> open_log(Height first_height, const SegmentFileKind& kind) const;
+  /// Returns true if a file of a segment exists, and a read of it fails.
+  bool is_log_unreadable(Height first_height, const SegmentFileKind& kind) const;
   /// Durably writes `log`, a file of a segment, back to its path if another process has deleted or replaced it.
   void restore_log(Height first_height, const RecordLog& log) const;
   /// Removes a file of a segment, if it exists. The removal is durable after sync_names().

@@ -1,7 +1,8 @@
 from definitions import Mutation, Test, disable_condition, make_scenario
 
 MUTATIONS = [
-    Mutation("block-fsync", "src/full_node/history/block_segment.cpp", "block_log_.sync();", "",
+    Mutation("block-fsync", "src/full_node/history/block_segment.cpp", "block_log_.sync();\n  if (!are_names",
+             "if (!are_names",
              [make_scenario("LoadTest.SingleTransferGetsReceipt")]),
     disable_condition("missing-cosigner", "src/full_node/history/block_summary.hpp", "account_id >= account_count",
                       [Test("ingress_tests", "HistoryQueryTest.CosignersThatExistSeeTheFailureOfAnotherCosigner")]),

@@ -19,4 +19,8 @@ MUTATIONS = [
     Mutation("handovers-read-from-cache", "src/light_node/membership/handover_store.cpp",
              "log_->evict_from_cache(0);", "",
              [Test("membership_tests", "HandoverStoreTest.EpochAfterAFailedSyncSurvivesAPowerLoss")]),
+    disable_condition("spare-of-another-file", "src/light_node/storage/spare_copy.cpp", "page != spare_page",
+                      [Test("membership_tests", "UnreadableHandoverTest.SpareCopyOfAnotherFileIsNotUsed")]),
+    disable_condition("spare-lacks-the-page", "src/light_node/storage/spare_copy.cpp", "!has_spare_page",
+                      [Test("membership_tests", "UnreadableHandoverTest.OutdatedSpareCopyHidesNoEpoch")]),
 ]
