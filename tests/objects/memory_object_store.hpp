@@ -35,8 +35,7 @@ class MemoryObjectStore final : public ObjectStore {
   Status write_object(const std::string& key, ByteSpan content) override {
     const std::lock_guard lock(mutex_);
     PROOFLEDGER_RETURN_IF_ERROR(check_availability());
-    if (remaining_write_count == 0) return make_error("object_store_failed", "{} refuses writes", name_);
-    --remaining_write_count;
+    if (remaining_write_count-- == 0) return make_error("object_store_failed", "{} refuses a write", name_);
     if (!discards_writes) objects[key].assign(content.begin(), content.end());
     return {};
   }
@@ -54,6 +53,7 @@ class MemoryObjectStore final : public ObjectStore {
   uint32_t failure_domain;
   bool is_down = false;
   bool discards_writes = false;
+  /// One write fails after this many.
   uint64_t remaining_write_count = UINT64_MAX;
 
  private:

@@ -27,7 +27,6 @@ TEST_F(ShippingTest, FailureAtAnyWriteLeavesADownloadablePrefix) {
     get_store().remaining_write_count = write_count;
     EXPECT_EQ(get_error_code(holder.ship_all_blocks(shipper)), "object_store_failed");
     EXPECT_EQ(download().value().backup.inventory.final_height, holder.get_height() - 4);
-    get_store().remaining_write_count = UINT64_MAX;
     ASSERT_TRUE(holder.ship_all_blocks(shipper));
     EXPECT_EQ(download().value().backup.inventory.final_height, holder.get_height());
   }

@@ -60,4 +60,5 @@ are named by their hash, instead of multipart uploads, so page files that snapsh
 at 150,000/s, because each store's thread reads, encodes and hashes the block again; sharing that was not tried. Catching up ran at 20 times the chain's block rate.
 
 The benchmark also kills every node and compares the download with the last final block. Those runs gave 752, -252 and -252 ms, and are invalid: the reference was a
-validator's `finalized_height`, which trails the holders'. It now asks a producer.
+validator's `finalized_height`, which trails the holders'. It now asks a producer. Three runs with `--rate 10000 --seconds 5 --wallets 100000`, on a
+shared machine, then lost 150, 356 and 100 ms of blocks.
