@@ -54,7 +54,7 @@ endif()
 # Everything in bin/. The faulty node is a test program, so it exists only with BUILD_TESTING.
 add_custom_target(programs)
 foreach(program proofledger proofledger-producer proofledger-replica proofledger-prover proofledger-validator
-    proofledger-aggregator proofledger-faulty-node)
+    proofledger-aggregator proofledger-faulty-node next_release)
   if(TARGET ${program})
     add_dependencies(programs ${program})
   endif()

@@ -23,6 +23,8 @@ harness: Any = importlib.import_module("harness")
 failure_case: Any = importlib.import_module("failure_case")
 degradation_scenarios: Any = importlib.import_module("degradation_scenarios")
 MembershipTestCase: Any = importlib.import_module("membership_case").MembershipTestCase
+upgrade_case: Any = importlib.import_module("upgrade_case")
+UpgradeTestCase: Any = upgrade_case.UpgradeTestCase
 FailureTestCase: Any = failure_case.FailureTestCase
 RollingRestartTest: Any = importlib.import_module("test_rolling_restart").RollingRestartTest
 
@@ -37,6 +39,7 @@ FULL_SCALE = failure_case.Scale(
 FAULT_TARGETS = {"finality_gap_ms_max": (0, 1000), "latency_ms_max": (0, 2000)}
 # The inclusive range of each figure, by a part of the scenario's name.
 TARGETS = {"MembershipGapTest": FAULT_TARGETS, "DegradationTest": FAULT_TARGETS | {"late_latency_ms_p99": (0, 1000)},
+           "UpgradeGapTest.test_switch": {"finality_gap_ms_max": (0, 2000)},
            "test_full_tail": {"goodput_percent": (95, 100)},
            "test_graceful_restarts": {"latency_ms_p99": (0, 2000)},
            "RelayFaultTest": {"producer_connections": (0, 64), "producer_mbit_per_second": (0, 20)}}
@@ -97,6 +100,40 @@ class MembershipGapTest(MembershipTestCase):
         self.measure_change(lambda: self.kill_leader_during_change(wait_for_new_epoch))
 
 
+class UpgradeGapTest(UpgradeTestCase):
+    """Measures the switch to another release under load; test_upgrade.py checks its effects."""
+
+    def measure_switch(self, straggler_names: list[str], has_standbys: bool = True, **options: int) -> None:
+        self.start_cluster(**options)
+        first_url = self.cluster.get_node("producer-0")["url"]
+        submit_options = {} if has_standbys else {"status_urls": first_url, "accept": "standby_unready"}
+        names = self.install_until_reported(excluded_names=straggler_names)
+        change = self.create_signed_change(activate_release=upgrade_case.NEXT_RELEASE)
+        self.start_load(self.scale.rate, self.scale.load_seconds)
+        # The standbys must replay these blocks.
+        time.sleep(self.scale.load_seconds / 4)
+        start_time = time.monotonic()
+        self.submit_change(change, **submit_options)
+        self.figures["submit_ms"] = round(1000 * (time.monotonic() - start_time))
+        self.assertIsNone(self.load.process.poll(), "the load ended before the switch")
+        self.wait_until_running(names)
+        self.finish_load()
+        self.assert_audit_passes(self.cluster)
+
+    def test_switch_of_all_nodes(self) -> None:
+        self.measure_switch([], aggregators=2, replicas=1)
+
+    def test_switch_without_a_relay_and_a_tenth_of_the_stake(self) -> None:
+        count = self.scale.validator_count
+        self.measure_switch([f"validator-{index % count}" for index in range(count + 1 - count // 10, count + 1)])
+
+    def test_switch_without_the_first_leader(self) -> None:
+        self.measure_switch(["producer-0"], aggregators=2)
+
+    def test_baseline_without_standbys(self) -> None:
+        self.measure_switch([], has_standbys=False, aggregators=2)
+
+
 class OutageTest(FailureTestCase):
     """Measures the clients' retries while the backlog of an outage drains."""
 
@@ -126,7 +163,7 @@ class RestartTest(RollingRestartTest):
 
 def list_scenarios() -> dict[str, tuple[Any, str]]:
     classes = [degradation_scenarios.LeaderDegradationTest, degradation_scenarios.FollowerDegradationTest,
-               MembershipGapTest, OutageTest, RestartTest,
+               MembershipGapTest, UpgradeGapTest, OutageTest, RestartTest,
                importlib.import_module("test_withholding").WithholdingTest,
                importlib.import_module("test_proving_backlog").ProvingBacklogTest,
                importlib.import_module("test_relay_faults").RelayFaultTest]

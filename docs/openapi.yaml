@@ -700,6 +700,75 @@ paths:
             application/json:
               schema: {type: object, additionalProperties: {type: integer}}
 
+  /v1/members:
+    get:
+      tags: [node]
+      security: []
+      operationId: listMembers
+      summary: List each member's version, and each validator's last vote, as a holder has seen them
+      responses:
+        "200":
+          description: The holder's claims. A null stands for a value that it has not seen.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [chain_id, epoch, release, time_ms, validators, servers]
+                properties:
+                  chain_id: {type: string}
+                  epoch: {type: integer}
+                  release: {type: string, description: "The active release, such as 0.3"}
+                  time_ms: {type: integer, description: The holder's clock}
+                  validators: {type: array, items: {$ref: "#/components/schemas/MemberStatus"}}
+                  servers: {type: array, items: {$ref: "#/components/schemas/MemberStatus"}}
+
+  /v1/standby:
+    post:
+      tags: [node]
+      security: []
+      operationId: startStandby
+      summary: Make the release of a signed activation load the ledger state
+      description: >-
+        The body is a membership change with the governance signatures, which authorize the request. Repeat it until
+        `ready` is true. `proofledger membership submit` does that.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [delta, signatures]}
+      responses:
+        "200":
+          description: The standby runs. It is ready once it has the current state.
+          content:
+            application/json:
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
+        "400":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `json_invalid`.
+        "403":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `governance_unauthorized`.
+        "409":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `epoch_mismatch`, `release_invalid`, `release_missing`, `release_failed`, `spawn_failed`, or `not_ready`
+            while the release is being checked.
+
+  /metrics/validators:
+    get:
+      tags: [node]
+      security: []
+      operationId: getValidatorMetrics
+      summary: Read each validator's last vote, absence and participation from a holder
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: {type: string}
+
   /metrics:
     get:
       tags: [node]
@@ -1193,6 +1262,19 @@ components:
         governance: {$ref: "#/components/schemas/GovernanceUpdate"}
         aggregators: {type: array, items: {$ref: "#/components/schemas/SlotUpdate"}}
         release: {type: string, description: "The release that the next epoch runs, such as 0.4"}
+    MemberStatus:
+      type: object
+      required: [name, version, ready_releases]
+      additionalProperties: false
+      description: Only validators have the other members.
+      properties:
+        name: {type: string}
+        version: {type: [string, "null"], description: Of the running program}
+        ready_releases: {type: array, items: {type: string}}
+        stake: {type: string}
+        last_vote_time_ms: {type: [integer, "null"], description: Up to 7 s later than the vote}
+        absent_ms: {type: integer, description: Time since then in which the holder saw blocks become final}
+        participation: {type: [number, "null"], description: Share of about the last day in which it voted}
     SlotUpdate:
       type: object
       required: [index]

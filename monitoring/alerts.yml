@@ -40,12 +40,26 @@ groups:
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the stake votes. Finality needs more than two-thirds.
 
-      - alert: ProofledgerStakeAbsent
-        expr: quantile by (job) (0.5, proofledger_online_stake / proofledger_membership_stake) < 0.9
+      - alert: ProofledgerHaltMarginLow
+        expr: quantile by (job) (0.5, proofledger_stake_margin / (proofledger_stake_margin_max > 0)) <= 0.5
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: For an hour, under 90% of the stake has voted. Remove the validators that are gone for good.
+          summary: For an hour, absent stake has taken half of the margin to a halt. See `proofledger validators list`.
+
+      - alert: ProofledgerReleaseMissing
+        expr: proofledger_awaits_release > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks a working program of the active release. Its log names that release."
+
+      - alert: ProofledgerReleaseFailed
+        expr: proofledger_failed_releases > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A later release on {{ $labels.instance }} fails its check. Its log has the cause.
 
       - alert: ProofledgerProducerFaulty
         expr: max by (job) (proofledger_faulty_producers) > 0

@@ -83,6 +83,10 @@ tests:
     input_series:
       - {series: 'proofledger_online_stake{job="proofledger", instance="a"}', values: 100 83x70}
       - {series: 'proofledger_membership_stake{job="proofledger", instance="a"}', values: 100x71}
+      - {series: 'proofledger_stake_margin{job="proofledger", instance="a"}', values: 33 16x70}
+      - {series: 'proofledger_stake_margin_max{job="proofledger", instance="a"}', values: 33x71}
+      - {series: 'proofledger_awaits_release{job="proofledger", instance="v"}', values: 0 1x9}
+      - {series: 'proofledger_failed_releases{job="proofledger", instance="v"}', values: 0 1x9}
       - {series: 'proofledger_faulty_producers{job="proofledger", instance="a"}', values: 0 0 1}
       - {series: 'proofledger_key_in_use_twice{job="proofledger", instance="v"}', values: 0 0 1}
       - {series: 'proofledger_unreachable_relays{job="proofledger", instance="a"}', values: 0 2x9}
@@ -104,13 +108,26 @@ tests:
           - exp_labels: {job: proofledger, severity: warning}
             exp_annotations:
               summary: An aggregator has sent an invalid sum of votes. Run `proofledger diagnose`.
-      - {alertname: ProofledgerStakeAbsent, eval_time: 55m}
-      - alertname: ProofledgerStakeAbsent
+      - alertname: ProofledgerReleaseMissing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: v, severity: critical}
+            exp_annotations:
+              summary: v lacks a working program of the active release. Its log names that release.
+      - {alertname: ProofledgerReleaseFailed, eval_time: 4m}
+      - alertname: ProofledgerReleaseFailed
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: v, severity: warning}
+            exp_annotations:
+              summary: A later release on v fails its check. Its log has the cause.
+      - {alertname: ProofledgerHaltMarginLow, eval_time: 55m}
+      - alertname: ProofledgerHaltMarginLow
         eval_time: 65m
         exp_alerts:
           - exp_labels: {job: proofledger, severity: warning}
             exp_annotations:
-              summary: For an hour, under 90% of the stake has voted. Remove the validators that are gone for good.
+              summary: For an hour, absent stake has taken half of the margin to a halt. See `proofledger validators list`.
       - {alertname: ProofledgerProducerFaulty, eval_time: 1m}
       - alertname: ProofledgerProducerFaulty
         eval_time: 2m

@@ -7,6 +7,7 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_
 
 # Sets package_prefix to the prefix of the component's CPack variables.
 macro(add_package component package_name description)
+  list(APPEND CPACK_COMPONENTS_ALL ${component})
   string(TOUPPER CPACK_DEBIAN_${component} package_prefix)
   set(${package_prefix}_PACKAGE_NAME ${package_name})
   set(${package_prefix}_DESCRIPTION "${description}")
@@ -19,6 +20,7 @@ set(replica_description "replica daemon\nFollows the final blocks, serves reads 
 set(prover_description "prover daemon\nProves the execution of blocks, with a key that no producer can read.")
 set(validator_description "validator daemon\nVerifies the proofs of blocks and votes. It never sees a transaction.")
 set(aggregator_description "aggregator daemon\nPasses proposals to the validators near it, and sums their votes.")
+set(release ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 foreach(role producer replica prover validator aggregator)
   set(name proofledger-${role})
   add_package(${role} ${name} "proofledger ${${role}_description}")
@@ -29,7 +31,11 @@ foreach(role producer replica prover validator aggregator)
   endforeach()
   configure_file(daemon.service.in ${name}@.service @ONLY)
   configure_file(sysusers.conf.in ${name}.conf @ONLY)
+  configure_file(start.in start-${role} @ONLY)
   install(TARGETS ${name} COMPONENT ${role})
+  # In no package, because dpkg would remove it with the next upgrade. postinst makes that copy instead.
+  install(TARGETS ${name} DESTINATION lib/proofledger/releases/${release} COMPONENT releases)
+  install(PROGRAMS ${CMAKE_CURRENT_BINARY_DIR}/start-${role} DESTINATION lib/proofledger COMPONENT ${role})
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}@.service DESTINATION lib/systemd/system COMPONENT ${role})
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}.conf DESTINATION lib/sysusers.d COMPONENT ${role})
   list(APPEND daemon_packages "${name} (= ${PROJECT_VERSION})")

@@ -179,8 +179,11 @@ class Cluster:
     def get_node(self, name):
         return next(node for node in self.list_nodes() if node["name"] == name)
 
+    def fetch_json(self, name, path):
+        return send_http_request(self.get_node(name)["url"] + path)[1]
+
     def fetch_node_status(self, name):
-        return send_http_request(self.get_node(name)["url"] + "/v1/status")[1]
+        return self.fetch_json(name, "/v1/status")
 
     def send_signal(self, name, signal_number):
         os.kill(self.get_node(name)["pid"], signal_number)

@@ -49,6 +49,22 @@ TEST_F(ChangeTest, AdditionsFillVacantSlotsBeforeTheyAppend) {
   EXPECT_DOUBLE_EQ(review_change(draft).changed_stake_percent, 100.0 * 4 / 13);
 }
 
+TEST_F(ChangeTest, ActivationNeeds85PercentOfTheStakeReadyAndOnline) {
+  const TestChain weighted{
+      {.producer_count = 5, .validator_count = 5, .stakes = {30, 30, 25, 14, 1}, .governance_key_count = 3}};
+  const EpochHistory weighted_epochs(weighted.get_shared_context());
+  ChangeDraft draft = draft_change(weighted_epochs, {.release = ReleaseNumber{9, 0}}).value();
+  EXPECT_THAT(list_warning_codes(draft, {}), Contains("upgrade_unready"));
+  draft.file.unready_members = std::vector<std::string>{"validator-3"};
+  EXPECT_THAT(list_warning_codes(draft, {"validator-4"}), Not(Contains("upgrade_unready")));
+  draft.file.unready_members = std::vector<std::string>{"validator-2"};
+  EXPECT_THAT(list_warning_codes(draft, {}), Contains("upgrade_unready"));
+  draft.file.unready_members.emplace();
+  EXPECT_THAT(list_warning_codes(draft, {"validator-2"}), Contains("upgrade_unready"));
+  draft.file.unready_members = std::vector<std::string>{"producer-0", "producer-1"};
+  EXPECT_THAT(list_warning_codes(draft, {}), testing::IsSupersetOf({"custody_lost", "servers_unready"}));
+}
+
 TEST_F(ChangeTest, AddressThatNobodyCanDialIsRefused) {
   for (const char* address : {"0.0.0.0:7000", "[::]:7000", "[::ffff:0.0.0.0]:7000", "224.0.0.1:7000"}) {
     EXPECT_THAT(create_member_file({.role = "validator", .address = address}, {}).error().message,

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/hex.hpp"
+#include "base/version.hpp"
 #include "files/data_directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "membership/epoch_tracker.hpp"
@@ -141,6 +142,10 @@ TEST_F(DaemonTest, ServesEndpointsUntilSigterm) {
                                                             {"serving", true},
                                                             {"finalized_height", 2},
                                                             {"key_in_use_twice", 0},
+                                                            {"version", get_version()},
+                                                            {"ready_releases", ""},
+                                                            {"failed_release_count", 0},
+                                                            {"awaits_release", 0},
                                                             {"votes_total", 9},
                                                             {"leader", "producer-2"}}));
   EXPECT_THAT(get_response("/metrics").body,

@@ -53,7 +53,7 @@ class ContentTest(PackageTestCase):
             self.assertIn(f"\nUser=proofledger-{role}\n", unit_file.read_text())
             # systemd-analyze requires the program to exist.
             copy = self.workspace.directory / unit_file.name
-            copy.write_text(unit_file.read_text().replace("ExecStart=", f"ExecStart={self.bin_directory}/"))
+            copy.write_text(unit_file.read_text().replace("ExecStart=", f"ExecStart={self.root}/usr/lib/proofledger/"))
             self.assertEqual(run_program("systemd-analyze", "verify", "--recursive-errors=no", copy), "")
             run_program("systemd-analyze", "security", "--offline=true", "--threshold=20", copy)
 
@@ -103,19 +103,25 @@ class InstalledNodeTest(PackageTestCase):
         unit = (self.root / f"usr/lib/systemd/system/proofledger-{role}@.service").read_text()
         command = re.search("^ExecStart=(.*)", unit, re.M)[1].replace("%i", instance_name)
         program, *options = command.replace(" /etc/", f" {self.root}/etc/").split()
-        process = subprocess.Popen([self.bin_directory / program, *options, *arguments], stderr=subprocess.DEVNULL,
-                                   **self.users[role])
+        process = subprocess.Popen([self.root / "usr/lib/proofledger" / program, *options, *arguments],
+                                   stderr=subprocess.DEVNULL, **self.users[role])
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         return process
 
     def test_nodes_finalize_under_their_own_users(self):
         self.assertEqual(self.start_node("validator-0", "--initialize", "--development").wait(), 0)
-        for name in self.node_names:
-            self.start_node(name)
+        # An early installation of a release that cannot run stops no node.
+        broken_program = self.root / "usr/lib/proofledger/releases/99.0/proofledger-validator"
+        broken_program.parent.mkdir()
+        broken_program.symlink_to("/bin/false")
+        processes = {name: self.start_node(name) for name in self.node_names}
         payment = self.cluster.transfer(1, 2, "1.00", timeout=harness.TIMEOUT_SECONDS - 10)
         self.assertEqual(payment["outcome"], "applied")
         self.assertFalse((self.cluster.directory / "data").exists())
+        # It runs the copy that the next package leaves in place.
+        self.assertEqual(os.readlink(f"/proc/{processes['validator-0'].pid}/exe"),
+                         f"{self.root}/usr/lib/proofledger/releases/{VERSION.rpartition('.')[0]}/proofledger-validator")
 
     def test_only_its_role_can_access_a_node(self):
         self.assertEqual(len({user["user"] for user in self.users.values()}), len(ROLES))

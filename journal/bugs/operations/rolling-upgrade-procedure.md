@@ -5,5 +5,5 @@
 
 **Cause.** The member protocol and the validator's files changed, but the procedure did not.
 
-**Fix.** [The procedure](../../../docs/operate/operations.md#upgrade) stops all nodes, and names `start_id_file` and the quorums that must run.
+**Fix.** [The procedure](../../../docs/operate/upgrades.md#from-02-or-earlier) stops all nodes, and names `start_id_file` and the quorums that must run.
 `check_upgrade.py` tests an upgrade with all nodes stopped.

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { mkdirSync, symlinkSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -10,7 +11,7 @@ import { encodeValue } from "../../src/format/codec.js";
 import { hashForSigning } from "../../src/format/hash.js";
 import { membershipDeltaCodec } from "../../src/format/membership.js";
 import { readKeyFile, type UnsignedTransaction, Verifier } from "../../src/index.js";
-import { Cluster } from "../support/cluster.js";
+import { Cluster, proofledgerPath, waitUntil } from "../support/cluster.js";
 import { type Fault, type MockRequest, startFaultyUrls } from "../support/mock-producer.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
@@ -65,6 +66,39 @@ void describe("a membership change", () => {
       code: "before_checkpoint",
     });
     assert.equal((await readStream(client, {})).length, 4);
+  });
+});
+
+void describe("the activation of a release", () => {
+  const cluster = new Cluster();
+  before(() => cluster.start());
+  after(() => cluster.stop());
+
+  test("is followed by a running client and by a saved receipt", async () => {
+    const release = "10.20";
+    const directory = join(cluster.rootDirectory, release);
+    mkdirSync(directory);
+    for (const role of ["producer", "prover", "validator", "aggregator", "replica"])
+      symlinkSync(join(dirname(proofledgerPath), "proofledger-next-release"), join(directory, `proofledger-${role}`));
+    await cluster.runCommand("cluster", "install", release, directory);
+    const wallet = await cluster.createWallet(1);
+    const request = { idempotencyKey: "earlier", recipient: 2, amount: "1" };
+    const earlier = await wallet.pay(request);
+    await waitUntil(async () => {
+      const members =
+        await cluster.fetchJson<Record<"validators" | "servers", { ready_releases: string[] }[]>>("/v1/members");
+      return [...members.validators, ...members.servers].every((member) => member.ready_releases.includes(release));
+    });
+    const changeFile = join(cluster.rootDirectory, "change.json");
+    await cluster.runCommand("membership", "draft", changeFile, "--activate-release", release);
+    await cluster.runCommand("membership", "sign", changeFile, "--key-file", join(cluster.directory, "governance.key"));
+    await cluster.runCommand("membership", "submit", changeFile, "--from", "9");
+
+    assert.equal((await wallet.pay(request)).height, earlier.height);
+    const { receipt } = await wallet.pay({ ...request, idempotencyKey: "later" });
+    assert.equal(receipt.handovers?.[0]?.delta.release, release);
+    const verifier = new Verifier({ genesis: cluster.readFile("genesis.json") });
+    assert.equal((await verifier.verifyReceipt(JSON.stringify(receipt))).outcome, "applied");
   });
 });
 

@@ -50,6 +50,21 @@ void describe("the explorer", () => {
     return opening.openedAccount ?? assert.fail();
   }
 
+  test("lists the validators with their version and last vote", async (context) => {
+    await waitUntil(async () => {
+      const response = await fetch(`${cluster.listUrls()[0]}/v1/members`);
+      const { validators } = (await response.json()) as { validators: Record<string, unknown>[] };
+      return validators.every((validator) => Object.values(validator).every((value) => value !== null));
+    });
+    const page = await openPage(context, cluster.listUrls()[0]);
+    await page.getByRole("link", { name: "Validators" }).click();
+    await waitForResult(page, /Release\d+\.\d+.*validator-0/s);
+    assert.match((await readColumn(page, "Version"))[0] ?? "", /^\d+\.\d+\.\d+$/);
+    assert.match((await readColumn(page, "Last vote"))[0] ?? "", / UTC$/);
+    assert.match((await readColumn(page, "Participation"))[0] ?? "", /%$/);
+    await saveScreenshot(page, "validators");
+  });
+
   test("looks up a transfer, its block and its sender, and shows a reference as text", async (context) => {
     const page = await openPage(context, cluster.listUrls()[0]);
     await waitForBlock(paymentHeight);

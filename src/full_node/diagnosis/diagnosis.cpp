@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "chain/membership.hpp"
+#include "chain/stake_margin.hpp"
 #include "diagnosis/fork_findings.hpp"
 #include "diagnosis/history_findings.hpp"
 #include "diagnosis/member_findings.hpp"
@@ -17,9 +17,6 @@
 
 namespace proofledger {
 namespace {
-
-/// The same as in the alert ProofledgerStakeAbsent.
-constexpr double low_stake_percent = 90;
 
 /// Returns the running producer that knows most, or null. One that has just started understates every age.
 const NodeReport* find_reference_producer(std::span<const NodeReport> reports) {
@@ -209,7 +206,13 @@ class Examination {
   std::optional<Finding> check_stake(std::span<const MissingValidator> validators) const {
     if (auto finding = check_voting_records(reports_, get_field("stake_total"))) return finding;
     if (auto finding = check_locks()) return finding;
-    if (!is_stake_known() || get_online_percent() >= low_stake_percent) return std::nullopt;
+    // As in the alert ProofledgerHaltMarginLow, absent stake has taken at least half of the margin.
+    const uint64_t total_stake = get_field("stake_total");
+    const uint64_t margin = compute_stake_margin(get_field("stake_online"), total_stake);
+    if (!is_stake_known() || get_field("stake_online") >= total_stake ||
+        2 * margin > compute_stake_margin(total_stake, total_stake)) {
+      return std::nullopt;
+    }
     Finding finding{.code = lacks_quorum() ? "no_quorum" : "stake_low"};
     std::vector<std::string> shares;
     for (const MissingValidator& validator : validators) {
@@ -218,7 +221,9 @@ class Examination {
     }
     finding.message = fmt::format(
         "{} Validators with {:.1f}% of the stake vote, and finality needs more than two-thirds. Missing: {}. {}",
-        lacks_quorum() ? "There is no quorum." : "The quorum is at risk.", get_online_percent(), format_names(shares),
+        lacks_quorum() ? "There is no quorum."
+                       : fmt::format("The quorum is at risk: its margin is {:.1f}% of the stake.", get_percent(margin)),
+        get_online_percent(), format_names(shares),
         lacks_quorum() ? format_quorum_advice(reports_) : "Ask their operators to start or reconnect them.");
     return finding;
   }

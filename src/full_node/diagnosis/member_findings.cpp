@@ -43,6 +43,9 @@ std::vector<Finding> list_member_findings(std::span<const NodeReport> reports) {
   add_finding(
       "aggregators_isolated", list_nodes_with(reports, "hears_leader", 0),
       "Aggregators hear no leader: {}. Their validators use a slower path. Check their links to the producers.");
+  add_finding("release_missing", list_nodes_with(reports, "awaits_release", 1),
+              "Nodes lack a working program of the active release: {}. Install the required_release of their status; "
+              "they then continue by themselves.");
   return findings;
 }
 

@@ -2,6 +2,7 @@
 
 #include "access/token_registry.hpp"
 #include "net/host.hpp"
+#include "node/release_switch.hpp"
 #include "objects/s3_store.hpp"
 #include "producer/ledger_daemon.hpp"
 
@@ -30,6 +31,7 @@ Status check_producer_inputs(const NodeEnvironment& environment, ProducerOptions
 Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnvironment& environment,
                                         ProducerOptions& options, std::optional<AccessPolicy>& access_policy) {
   PROOFLEDGER_RETURN_IF_ERROR(complete_options(environment, options));
+  options.first_process_epoch = environment.releases.take_first_process_epoch();
   return create_ledger_daemon_node(runtime, environment, options.data_directory, access_policy,
                                    [&](OutcomeIndex& index) -> Result<std::unique_ptr<LedgerNode>> {
                                      return Producer::create(runtime, environment.chain, options, index);
@@ -42,8 +44,15 @@ int run_producer_daemon(int argc, const char* const* argv, const TransportDecora
                         void (*reserve_heap)(uint32_t genesis_account_count)) {
   ProducerOptions options{.ingress = make_native_ingress_settings()};
   std::optional<AccessPolicy> access_policy = make_initial_access_policy();
-  const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
+  const auto reserve_heap_once = [&](const NodeEnvironment& environment) {
     if (reserve_heap != nullptr) std::exchange(reserve_heap, nullptr)(environment.chain.genesis.account_count);
+  };
+  const auto run_standby = [&](const NodeEnvironment& environment, const Descriptor& block_socket) {
+    reserve_heap_once(environment);
+    return run_ledger_standby(environment, block_socket, options);
+  };
+  const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
+    reserve_heap_once(environment);
     return create_producer_node(runtime, environment, options, access_policy);
   };
   const auto check_inputs = [&](const NodeEnvironment& environment) {
@@ -56,7 +65,8 @@ int run_producer_daemon(int argc, const char* const* argv, const TransportDecora
                                          {"consensus", options.consensus}},
                      .create_node = create_node,
                      .check_inputs = check_inputs,
-                     .decorate_transport = decorate_transport});
+                     .decorate_transport = decorate_transport,
+                     .run_standby = run_standby});
 }
 
 }  // namespace proofledger

@@ -7,7 +7,10 @@
 #include "explorer/explorer.hpp"
 #include "http_api/http_api.hpp"
 #include "http_api/http_handovers.hpp"
+#include "net/host.hpp"
 #include "node/abort_handler.hpp"
+#include "producer/member_service.hpp"
+#include "producer/standby_service.hpp"
 
 namespace proofledger {
 
@@ -28,7 +31,7 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
                                              const std::filesystem::path& ledger_directory,
                                              std::optional<AccessPolicy>& access_policy,
                                              const LedgerNodeFactory& create_node) {
-  const auto& [config, chain, key_seed] = environment;
+  const auto& [config, chain, key_seed, releases] = environment;
   const auto tokens = std::make_shared<RegistryWatcher>(
       runtime,
       RegistryWatcher::Options{config.token_registry_file, config.data_directory / "latest-tokens.json",
@@ -50,20 +53,52 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
     const auto grant = service.authenticate(request);
     return grant ? std::nullopt : std::optional(make_access_problem(grant.error()));
   };
-  HttpHandler api_handler = [is_holder = config.self.role == NodeRole::producer,
+  const auto standby = std::make_shared<StandbyService>(
+      StandbyService::Dependencies{runtime, releases, **node, **outcome_index, ledger_directory});
+  const bool is_holder = config.self.role == NodeRole::producer;
+  const auto members =
+      is_holder ? std::make_shared<MemberService>(runtime, **node, exchange, ledger_directory) : nullptr;
+  HttpHandler api_handler = [standby, members,
                              handovers = create_handover_handler(runtime.scheduler, (*node)->get_epochs()),
                              diagnosis = create_diagnosis_handler(config.self, chain.chain_id, **node),
                              clients = create_client_api_handler(runtime.scheduler, service)](
                                 const HttpRequest& request, const HttpResponder& respond) {
-    return handovers(request, respond) || (is_holder && diagnosis(request, respond)) || clients(request, respond);
+    return handovers(request, respond) || standby->handle_request(request, respond) ||
+           (members && (diagnosis(request, respond) || members->handle_request(request, respond))) ||
+           clients(request, respond);
   };
-  return DaemonNode{.dependencies = std::move(*outcome_index),
-                    .node = std::move(*node),
-                    .header_store = &header_store,
-                    .api_handler = create_explorer_handler(std::move(api_handler)),
-                    .check_header = check_header,
-                    .is_client_authenticated = [&service](NodeId client) { return service.is_authenticated(client); },
-                    .transport_handler = exchange};
+  const auto add_status = [standby, members](NodeStatus& status) {
+    standby->add_status(status);
+    if (members) members->add_status(status);
+  };
+  const auto prepare_switch = [standby, &ledger = **node] {
+    standby->prepare_switch();
+    return ledger.find_first_process_epoch();
+  };
+  const EpochSource& epochs = (*node)->get_epochs();
+  DaemonNode daemon_node{
+      .dependencies = std::move(*outcome_index),
+      .node = std::move(*node),
+      .header_store = &header_store,
+      .api_handler = create_explorer_handler(std::move(api_handler)),
+      .check_header = check_header,
+      .is_client_authenticated = [&service](NodeId client) { return service.is_authenticated(client); },
+      .transport_handler = exchange,
+      .add_status = add_status,
+      .epochs = &epochs,
+      .prepare_switch = prepare_switch};
+  if (is_holder) {
+    daemon_node.transport_handler = members;
+    daemon_node.on_member_reports = std::bind_front(&MemberService::add_reports, members);
+  }
+  return daemon_node;
+}
+
+Status run_ledger_standby(const NodeEnvironment& environment, const Descriptor& block_socket,
+                          ProducerOptions& options) {
+  options.genesis_accounts_path = environment.config.genesis_accounts_file;
+  return follow_predecessor(block_socket, get_native_file_system(), environment.chain, options)
+      .map([&](LedgerState state) { options.standby_state = std::make_shared<LedgerState>(std::move(state)); });
 }
 
 }  // namespace proofledger

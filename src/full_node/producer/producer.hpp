@@ -8,6 +8,9 @@
 
 namespace proofledger {
 
+class BlockStore;
+struct LedgerState;
+
 struct ProducerOptions {
   uint32_t producer_index = 0;
   KeySeed key_seed;
@@ -18,14 +21,21 @@ struct ProducerOptions {
   ConsensusSettings consensus;
   IngressSettings ingress;
   ObjectStores object_stores;
+  /// See EpochSwitch.
+  std::optional<Epoch> first_process_epoch;
+  /// Optional. The state of a standby, which the first load_ledger_state() takes instead of a snapshot.
+  std::shared_ptr<LedgerState> standby_state;
 };
 
 /// A node that has the ledger and serves clients.
 class LedgerNode : public Node {
  public:
   virtual const HeaderStore& get_header_store() const = 0;
+  virtual const BlockStore& get_block_store() const = 0;
   virtual const EpochSource& get_epochs() const = 0;
   virtual ClientService& get_client_service() = 0;
+  /// See EpochSwitch.
+  virtual std::optional<Epoch> find_first_process_epoch() const { return std::nullopt; }
 };
 
 /// A producer or an archive.

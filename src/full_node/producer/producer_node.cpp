@@ -68,7 +68,8 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                                             .identity_key = key_,
                                             .header_store = *stores_.header_store,
                                             .directory = options_.data_directory / "consensus",
-                                            .host = *this})) {
+                                            .host = *this,
+                                            .first_process_epoch = options_.first_process_epoch})) {
   holder_.get_server().set_read_failure_handler([this](Height height) { recovery_.check_block(height); });
   broadcast_status();
   runtime.scheduler.schedule(0s, [this] { connect_peers(); });

@@ -29,8 +29,10 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   void start_draining() override;
   bool is_drained() const override;
   const HeaderStore& get_header_store() const override { return *stores_.header_store; }
+  const BlockStore& get_block_store() const override { return *stores_.block_store; }
   const EpochSource& get_epochs() const override { return *stores_.epochs; }
   ClientService& get_client_service() override { return queries_.get_clients(); }
+  std::optional<Epoch> find_first_process_epoch() const override { return consensus_->find_first_process_epoch(); }
 
  private:
   // ConsensusHost; see producer_consensus_host.cpp.

@@ -80,11 +80,26 @@ Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSour
   return state;
 }
 
+Result<LedgerState> read_ledger_state(FileSystem& file_system, const EpochSource& epochs,
+                                      const ProducerOptions& options, const BlockHeader& header) {
+  if (header.height == 0) return load_genesis_accounts(file_system, *epochs.find_chain(0), options);
+  const std::filesystem::path path = get_snapshot_path(get_snapshot_directory(options), header.height);
+  return find_chain_after(epochs, header).and_then([&](const auto& chain) {
+    return load_snapshot(file_system, *chain, options, path, header, PageCheck::none);
+  });
+}
+
 Result<LedgerState> load_ledger_state(const Runtime& runtime, const EpochSource& epochs, const ProducerOptions& options,
                                       const HeaderStore& header_store, PageCheck page_check) {
   const std::filesystem::path directory = get_snapshot_directory(options);
   runtime.file_system.create_directories(directory);
   remove_temporary_snapshots(runtime.file_system, directory);
+  // The predecessor may have deleted page files of this state. They are still open, and the next snapshot copies them.
+  if (LedgerState state = options.standby_state ? std::exchange(*options.standby_state, {}) : LedgerState();
+      state.executor && header_store.read_header(state.header.height) == state.header) {
+    runtime.logger.info("continuing from the standby's state of height {}", state.header.height);
+    return state;
+  }
   for (const Height height : list_snapshots(runtime.file_system, directory)) {
     auto state = header_store.read_header(height).and_then(
         [&](const BlockHeader& header) { return load_stored_snapshot(runtime, epochs, options, header, page_check); });

@@ -15,8 +15,13 @@ Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSour
                                          const ProducerOptions& options, const BlockHeader& header,
                                          PageCheck page_check);
 
-/// Loads the newest snapshot that matches its final header, or else the genesis accounts. The producer replays the
-/// later blocks. If the genesis accounts are corrupt, the state has no accounts. Blocking.
+/// Loads the snapshot of the final `header`, or the genesis accounts for height 0, and changes no file. Blocking.
+Result<LedgerState> read_ledger_state(FileSystem& file_system, const EpochSource& epochs,
+                                      const ProducerOptions& options, const BlockHeader& header);
+
+/// Takes options.standby_state, or loads the newest snapshot that matches its final header, or else the genesis
+/// accounts. The producer replays the later blocks. If the genesis accounts are corrupt, the state has no accounts.
+/// Blocking.
 Result<LedgerState> load_ledger_state(const Runtime& runtime, const EpochSource& epochs, const ProducerOptions& options,
                                       const HeaderStore& header_store, PageCheck page_check);
 

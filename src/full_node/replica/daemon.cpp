@@ -22,12 +22,17 @@ Status check_replica_inputs(const NodeEnvironment& environment, ProducerOptions&
   return Producer::check_options(get_native_file_system(), environment.chain, options);
 }
 
+ChainDirectory prepare_chain_directory(const NodeConfig& config) {
+  ChainDirectory directory = find_chain_directory(get_native_file_system(), config.data_directory);
+  get_native_file_system().create_directories(directory.path);
+  return directory;
+}
+
 Result<DaemonNode> create_replica_node(const Runtime& runtime, const NodeEnvironment& environment,
                                        ProducerOptions& options, std::optional<AccessPolicy>& access_policy) {
   const auto token = load_holder_token(environment.config);
   PROOFLEDGER_RETURN_IF_ERROR(token);
-  const ChainDirectory directory = find_chain_directory(runtime.file_system, environment.config.data_directory);
-  runtime.file_system.create_directories(directory.path);
+  const ChainDirectory directory = prepare_chain_directory(environment.config);
   options.genesis_accounts_path = environment.config.genesis_accounts_file;
   return create_ledger_daemon_node(runtime, environment, directory.path, access_policy, [&](OutcomeIndex& index) {
     return ReplicaNode::create(runtime, environment.chain, {directory, *token, options}, index);
@@ -44,12 +49,18 @@ int run_replica_daemon(int argc, const char* const* argv) {
     options.producer = settings.state;
     return create_replica_node(runtime, environment, options, access_policy);
   };
+  const auto run_standby = [&](const NodeEnvironment& environment, const Descriptor& block_socket) {
+    options.producer = settings.state;
+    return run_ledger_standby(environment, block_socket, options);
+  };
   return run_daemon(
       argc, argv,
       {.role = NodeRole::replica,
        .settings_tables = {{"replica", settings}, {"ingress", options.ingress}},
        .create_node = create_node,
-       .check_inputs = [&](const NodeEnvironment& environment) { return check_replica_inputs(environment, options); }});
+       .check_inputs = [&](const NodeEnvironment& environment) { return check_replica_inputs(environment, options); },
+       .prepare_handover_directory = [](const NodeConfig& config) { return prepare_chain_directory(config).path; },
+       .run_standby = run_standby});
 }
 
 }  // namespace proofledger

@@ -36,10 +36,11 @@ class ReplicaNode final : public LedgerNode, private ReplicaHost, private ReadGu
   void on_disconnected(NodeId peer) override;
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override;
   NodeStatus get_status() const override;
-  bool is_slot_outdated() const override { return fork_guard_.needs_restart(); }
+  bool is_slot_outdated() const override { return fork_guard_.needs_restart() || epoch_tracker_.is_slot_outdated(); }
   void start_draining() override { is_draining_ = true; }
   bool is_drained() const override { return !queries_.get_clients().has_open_submissions(); }
   const HeaderStore& get_header_store() const override { return *stores_.header_store; }
+  const BlockStore& get_block_store() const override { return *stores_.block_store; }
   const EpochSource& get_epochs() const override { return *stores_.epochs; }
   ClientService& get_client_service() override { return queries_.get_clients(); }
 

@@ -18,6 +18,8 @@ struct EpochStart {
   GroupLayout layout;
   /// The previous epoch's finality certificate for chain->base_header; nothing in epoch 0.
   std::optional<QuorumCertificate> base_certificate;
+  /// The previous release's process has shown that no process of this node has signed in this epoch or a later one.
+  bool is_first_process = false;
 };
 
 /// What the consensus components of one node share during one epoch.

@@ -13,6 +13,9 @@ class ConsensusEngine : public Node {
   virtual void apply_recovery(const HaltRecovery& recovery, bool is_named) = 0;
   /// Precedes the get_consensus_state() that answers a verified survey.
   virtual void on_survey_received() {}
+  /// Returns true if no earlier process of this node has signed in an epoch after this engine's. `later_chain` is the
+  /// context of one of those.
+  virtual bool is_first_process_after_epoch(const ChainContext& /*later_chain*/) const { return false; }
   /// Precedes apply_recovery().
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
   /// Passes the unverified `operation` to a holder. Returns the number of a GenerationAnnouncement.

@@ -69,6 +69,8 @@ void EpochSwitch::start_engine() {
   ++generation_;
   is_stopping_ = false;
   epoch_start_.chain = tracker_.get_chain();
+  epoch_start_.is_first_process =
+      epoch_start_.chain->membership.epoch >= dependencies_.first_process_epoch.value_or(UINT64_MAX);
   engine_peers_.clear();
   const std::set<NodeId> previous_peers = std::exchange(dialled_peers_, {});
   engine_ = &dependencies_.create_engine(
@@ -115,6 +117,13 @@ Status EpochSwitch::on_message(NodeId peer, Channel channel, ByteSpan message) {
   if (is_stopping_ || !tracker_.is_in_same_epoch(peer)) return {};
   connect_to_engine(peer);
   return engine_->on_message(peer, channel, message);
+}
+
+std::optional<Epoch> EpochSwitch::find_first_process_epoch() const {
+  const Epoch next_epoch = epoch_start_.chain->membership.epoch + 1;
+  const std::shared_ptr<const ChainContext> chain = dependencies_.store.get_chain();
+  if (chain->membership.epoch < next_epoch || !engine_->is_first_process_after_epoch(*chain)) return std::nullopt;
+  return next_epoch;
 }
 
 NodeStatus EpochSwitch::get_status() const {

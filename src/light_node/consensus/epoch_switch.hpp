@@ -23,6 +23,8 @@ class EpochSwitch final : public Node, private Scheduler {
     const SigningKey& identity_key;
     /// Creates the engine of an epoch, and destroys the previous one.
     std::function<ConsensusEngine&(const Runtime&, const EpochStart&)> create_engine;
+    /// The result of find_first_process_epoch() in the previous release's process, if this node is its first successor.
+    std::optional<Epoch> first_process_epoch;
   };
 
   /// Reads the store, with blocking I/O. The owner then calls start_engine() once.
@@ -38,6 +40,9 @@ class EpochSwitch final : public Node, private Scheduler {
   /// Counters continue across epochs.
   NodeStatus get_status() const override;
   bool is_slot_outdated() const override { return tracker_.is_slot_outdated(); }
+  /// Returns the epoch after the engine's, if it has begun and no process of this node has signed in or after it. The
+  /// node must have stopped.
+  std::optional<Epoch> find_first_process_epoch() const;
   EpochTracker& get_tracker() { return tracker_; }
 
  private:

@@ -118,6 +118,7 @@ class Follower {
   std::optional<Height> get_recovery_height() const { return restart_.get_recovery_height(); }
   /// Returns true if an earlier epoch has shown that no previous process of this node ran the current one.
   bool is_first_process() const { return restart_.is_first_process(); }
+  const RestartTracker& get_restart_tracker() const { return restart_; }
   SyncState get_sync_state() const;
   VoteAggregator& get_aggregator() { return aggregator_; }
   const VoteAggregator& get_aggregator() const { return aggregator_; }

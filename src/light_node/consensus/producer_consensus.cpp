@@ -25,7 +25,8 @@ class EngineSequence final : public ProducerConsensus {
                  .store = dependencies_.handover_store,
                  .role = NodeRole::producer,
                  .identity_key = dependencies_.identity_key,
-                 .create_engine = std::bind_front(&EngineSequence::create_engine, this)}) {
+                 .create_engine = std::bind_front(&EngineSequence::create_engine, this),
+                 .first_process_epoch = dependencies_.first_process_epoch}) {
     epochs_.start_engine();
   }
 
@@ -45,6 +46,7 @@ class EngineSequence final : public ProducerConsensus {
     engine_->set_leader_preference(std::move(preference));
   }
   bool is_slot_outdated() const override { return epochs_.is_slot_outdated(); }
+  std::optional<Epoch> find_first_process_epoch() const override { return epochs_.find_first_process_epoch(); }
 
   void add_membership_delta(const BlockHeader& header, MembershipDelta delta) override {
     unfinalized_handover_ = {.delta = std::move(delta), .finality = {.headers = {header}}};

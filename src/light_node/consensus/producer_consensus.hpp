@@ -102,6 +102,8 @@ class ProducerConsensus : public TransportHandler {
     HeaderStore& header_store;
     std::filesystem::path directory;
     ConsensusHost& host;
+    /// See EpochSwitch.
+    std::optional<Epoch> first_process_epoch;
   };
 
   /// The producer dials the other producers, and passes on Channel::consensus, Channel::membership and all link
@@ -133,6 +135,8 @@ class ProducerConsensus : public TransportHandler {
   virtual void set_leader_preference(LeaderPreference preference) = 0;
   /// See Node.
   virtual bool is_slot_outdated() const = 0;
+  /// See EpochSwitch.
+  virtual std::optional<Epoch> find_first_process_epoch() const = 0;
 };
 
 }  // namespace proofledger

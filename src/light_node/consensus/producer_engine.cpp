@@ -1,5 +1,6 @@
 #include "consensus/producer_engine.hpp"
 
+#include "chain/stake_margin.hpp"
 #include "consensus/acknowledgement_table.hpp"
 #include "consensus/acknowledger.hpp"
 #include "consensus/challenge_monitor.hpp"
@@ -44,6 +45,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     });
     context_.runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
     if (previous != nullptr) inherit_state(*previous);
+    may_lead_implicit_view_ = follower_.is_first_process();
   }
 
   void on_connected(NodeId peer) override {
@@ -109,6 +111,10 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   void on_survey_received() override { host_.on_survey_received(); }
+  bool is_first_process_after_epoch(const ChainContext& later_chain) const override {
+    return follower_.get_restart_tracker().is_first_process_after_epoch(later_chain);
+  }
+
   void on_recovery_adopted(const SignedRecovery& recovery) override { host_.on_recovery_adopted(recovery); }
 
   void apply_recovery(const HaltRecovery& recovery, bool /*is_named*/) override {
@@ -177,6 +183,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     }
     status.numbers["ballots_total"] = participation.get_ballot_count();
     status.numbers["stake_online"] = online_stake;
+    status.numbers["stake_margin"] = compute_stake_margin(online_stake, context_.chain.total_stake);
+    status.numbers["stake_margin_max"] = compute_stake_margin(context_.chain.total_stake, context_.chain.total_stake);
     status.node_lists["unreachable_relays"] = participation.list_unreachable_relays();
     status.numbers["unreachable_relay_count"] = status.node_lists["unreachable_relays"].size();
   }
@@ -209,7 +217,6 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     inherit_voters(previous);
     follower_.inherit_state(previous.follower_);
     pacemaker_.inherit_state(previous.pacemaker_);
-    may_lead_implicit_view_ = follower_.is_first_process();
     has_reported_recovery_ = previous.has_reported_recovery_;
     schedule_update(0ms);
   }

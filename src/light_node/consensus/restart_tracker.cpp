@@ -7,6 +7,14 @@ constexpr Duration report_interval = 200ms;
 
 }  // namespace
 
+RestartTracker::RestartTracker(ConsensusContext& context, ChallengeRouter& router)
+    : context_(context),
+      router_(router),
+      challenge_(context.draw_hash()),
+      is_first_process_(context.epoch.is_first_process) {
+  if (is_first_process_) recovery_height_ = context.chain.base_header.height;
+}
+
 void RestartTracker::inherit_state(const RestartTracker& previous) {
   if (!previous.is_first_process_after_epoch(context_.chain)) return;
   is_first_process_ = true;

@@ -9,8 +9,7 @@ namespace proofledger {
 /// Reports this process's restart challenge until certificates confirm it, and carries the result into later epochs.
 class RestartTracker {
  public:
-  RestartTracker(ConsensusContext& context, ChallengeRouter& router)
-      : context_(context), router_(router), challenge_(context.draw_hash()) {}
+  RestartTracker(ConsensusContext& context, ChallengeRouter& router);
 
   /// `previous` is the tracker of an earlier epoch in this process.
   void inherit_state(const RestartTracker& previous);
@@ -23,10 +22,10 @@ class RestartTracker {
   const RestartChallenge& get_challenge() const { return challenge_; }
   std::optional<Height> get_recovery_height() const { return recovery_height_; }
   bool is_first_process() const { return is_first_process_; }
-
- private:
+  /// See ConsensusEngine.
   bool is_first_process_after_epoch(const ChainContext& later_chain) const;
 
+ private:
   ConsensusContext& context_;
   ChallengeRouter& router_;
   RestartChallenge challenge_;

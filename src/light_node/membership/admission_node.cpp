@@ -19,6 +19,8 @@ AdmissionNode::AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverSto
     runtime.scheduler.schedule(*timeout, [this] { has_timed_out_ = true; });
     return;
   }
+  // A member or a replica has another reason to follow the hand-overs.
+  if (!is_member_role(role) || tracker_.get_chain()->find_member(identity_key)) return;
   runtime.logger.warn("key {} is not a {} in epoch {}: waiting until a membership change admits it",
                       format_hex(identity_key), get_role_name(role), tracker_.get_chain()->membership.epoch);
 }

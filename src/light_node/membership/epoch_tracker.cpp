@@ -9,6 +9,9 @@ constexpr Duration tick_interval = 500ms;
 constexpr Duration record_scrub_interval = 10s;
 /// A removed relay or producer keeps its links this long, because others may get the hand-over only through it.
 constexpr Duration slot_grace_duration = 1s;
+/// Likewise before a switch of releases, unless all peers confirm the hand-over sooner. It covers the round trip of a
+/// home link and a sync. A peer that misses the hand-over gets it on a bootstrap link.
+constexpr Duration release_grace_duration = 300ms;
 /// A holder without a final block for this long looks for holders that lack a hand-over.
 constexpr Duration progress_timeout = 2s;
 /// Bounds the work that clients can put ahead of a member's batch.
@@ -21,7 +24,11 @@ constexpr size_t halt_message_size_max = member_count_max * sizeof(Hash) + (size
 constexpr size_t member_halt_message_size_max = halt_message_size_max + (stored_block_count_max * sizeof(StoredBlock));
 constexpr size_t halt_message_tag = boost::mp11::mp_find<MembershipMessage, HaltMessage>::value;
 
+// The receiver may be unable to decode what follows the activation of a release.
 SharedBytes encode_batch(std::vector<Handover> handovers) {
+  const auto activation =
+      std::ranges::find_if(handovers, [](const auto& next) { return next.delta.release.has_value(); });
+  if (activation != handovers.end()) handovers.erase(activation + 1, handovers.end());
   return encode_shared(MembershipMessage(HandoverBatch{std::move(handovers)}));
 }
 
@@ -120,8 +127,9 @@ Status EpochTracker::handle_status(NodeId peer, const EpochStatus& status) {
 
 // The bootstrap link carries no consensus messages, so a lower status on it requests a corrupt record again.
 void EpochTracker::send_status(NodeId peer) {
-  const Epoch epoch =
-      peer == bootstrap_peer ? dependencies_.store.find_damaged_epoch().value_or(running_epoch_) : running_epoch_;
+  // No peer of this release runs the stored epoch then, so that status only confirms the hand-over.
+  const Epoch own_epoch = release_change_time_ ? stored_epoch_ : running_epoch_;
+  const Epoch epoch = peer == bootstrap_peer ? dependencies_.store.find_damaged_epoch().value_or(own_epoch) : own_epoch;
   Peer& state = peers_[peer];
   state.has_own_status = dependencies_.runtime.transport.send(peer, Channel::membership,
                                                               encode_shared(MembershipMessage(EpochStatus{epoch})));
@@ -191,6 +199,12 @@ void EpochTracker::adopt_handovers(std::span<const Handover> handovers) {
   latest_batch_ = encode_batch({handovers.back()});
   runtime.logger.info("epoch {} begins after height {}", stored_epoch_, chain->base_header.height);
   push_handovers();
+  if (chain->membership.release != chain_->membership.release) {
+    runtime.logger.info("epoch {} runs release {}", stored_epoch_, format_release(chain->membership.release));
+    if (!release_change_time_) release_change_time_ = runtime.scheduler.get_time();
+    for (const NodeId peer : list_peers()) send_status(peer);
+    return;
+  }
 
   const std::optional<MemberSlot> slot = find_member_slot(*chain, dependencies_.role, dependencies_.identity_key);
   if (slot != slot_ && !slot_change_time_) slot_change_time_ = runtime.scheduler.get_time();
@@ -281,7 +295,15 @@ std::vector<NodeId> EpochTracker::list_peers() const {
   return peers;
 }
 
+bool EpochTracker::have_peers_stored_epoch() const {
+  return std::ranges::all_of(peers_, [this](const auto& entry) { return entry.second.epoch >= stored_epoch_; });
+}
+
 bool EpochTracker::is_slot_outdated() const {
+  if (release_change_time_) {
+    return have_peers_stored_epoch() ||
+           dependencies_.runtime.scheduler.get_time() >= *release_change_time_ + release_grace_duration;
+  }
   return slot_change_time_ &&
          (!slot_ || dependencies_.runtime.scheduler.get_time() >= *slot_change_time_ + slot_grace_duration);
 }

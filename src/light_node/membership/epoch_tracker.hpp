@@ -20,8 +20,8 @@ class EpochTracker final : public TransportHandler {
     HandoverStore& store;
     NodeRole role;
     PublicKey identity_key;
-    /// Receives new hand-overs once they are durable, unless they remove the node from its index. The node then calls
-    /// start_epoch(), at once or later.
+    /// Receives new hand-overs once they are durable, unless they remove the node from its index or activate another
+    /// release. The node then calls start_epoch(), at once or later.
     std::function<void(std::span<const Handover>)> on_handovers;
     /// Optional. Called when `peer` has sent a status.
     std::function<void(NodeId peer)> on_peer_epoch;
@@ -48,7 +48,8 @@ class EpochTracker final : public TransportHandler {
   /// Returns true if `peer` is a connected member that runs the epoch of this node.
   bool is_in_same_epoch(NodeId peer) const;
   std::vector<NodeId> list_peers() const;
-  /// Returns true once the node's MemberSlot has changed, and its peers have had time to get the hand-over from it.
+  /// Returns true once the node's MemberSlot or release has changed, and its peers have had time to get the hand-over
+  /// from it.
   bool is_slot_outdated() const;
   void add_status(NodeStatus& status) const;
 
@@ -81,6 +82,7 @@ class EpochTracker final : public TransportHandler {
   void push_handovers();
   void run_tick();
   bool is_handover_delivery_in_doubt() const;
+  bool have_peers_stored_epoch() const;
 
   Dependencies dependencies_;
   std::shared_ptr<const ChainContext> chain_;
@@ -100,6 +102,7 @@ class EpochTracker final : public TransportHandler {
   bool is_appending_ = false;
   bool is_reading_ = false;
   std::optional<TimePoint> slot_change_time_;
+  std::optional<TimePoint> release_change_time_;
   /// When a block last became final, or the node started.
   TimePoint progress_time_;
   uint64_t rejected_count_ = 0;

@@ -16,6 +16,10 @@ HttpsContext update_trusted_authorities(HttpsContext replacement) {
   return context;
 }
 
+HttpCredentials make_credentials(std::string_view url) {
+  return {.https_context = url.starts_with("https://") ? update_trusted_authorities({}) : nullptr};
+}
+
 }  // namespace
 
 void set_trusted_authorities(HttpsContext context) {
@@ -23,8 +27,11 @@ void set_trusted_authorities(HttpsContext context) {
 }
 
 Result<HttpResponse> fetch_url(std::string_view url, Duration timeout) {
-  return send_http_request("GET", url, "", timeout,
-                           {.https_context = url.starts_with("https://") ? update_trusted_authorities({}) : nullptr});
+  return send_http_request("GET", url, "", timeout, make_credentials(url));
+}
+
+Result<HttpResponse> post_url(std::string_view url, std::string_view body, Duration timeout) {
+  return send_http_request("POST", url, body, timeout, make_credentials(url));
 }
 
 boost::json::object fetch_json_object(std::string_view url, Duration timeout) {

@@ -11,11 +11,14 @@
 
 namespace proofledger {
 
-/// Replaces the authorities of the system for all later https:// URLs of the two functions below.
+/// Replaces the authorities of the system for all later https:// URLs of the functions below.
 void set_trusted_authorities(HttpsContext context);
 
 /// Sends a GET without a token to an http:// or https:// URL.
 Result<HttpResponse> fetch_url(std::string_view url, Duration timeout);
+
+/// Likewise a POST.
+Result<HttpResponse> post_url(std::string_view url, std::string_view body, Duration timeout);
 
 /// Returns the body of a successful GET, or an empty object after any failure or for any other body.
 boost::json::object fetch_json_object(std::string_view url, Duration timeout);

@@ -21,6 +21,7 @@
 #include "node/installation.hpp"
 #include "node/node_runner.hpp"
 #include "node/output_paths.hpp"
+#include "node/release_switch.hpp"
 
 namespace proofledger {
 namespace {
@@ -55,16 +56,34 @@ Status check_distinct_addresses(const NodeConfig& config) {
                     config.http_address);
 }
 
-Status load_and_run(const DaemonDefinition& definition, const std::string& config_path, bool is_checking,
-                    bool is_initializing, bool is_development, const std::optional<InstallationTarget>& installation,
-                    const char* const* arguments) {
+struct DaemonOptions {
+  std::string config_path;
+  std::filesystem::path releases_directory;
+  std::string expected_release;
+  bool is_checking = false;
+  bool is_initializing = false;
+  bool is_development = false;
+  std::optional<InstallationTarget> installation;
+};
+
+Status load_and_run(const DaemonDefinition& definition, const DaemonOptions& options, const char* const* arguments) {
+  const std::string& config_path = options.config_path;
+  const bool is_checking = options.is_checking;
+  const std::optional<InstallationTarget>& installation = options.installation;
+  if (!options.expected_release.empty() && options.expected_release != format_release(get_own_release())) {
+    return make_error("release_invalid", "this is version {}, expected release {}", get_version(),
+                      options.expected_release);
+  }
+  ReleaseSwitch releases({options.releases_directory.empty() ? get_default_releases_directory()
+                                                             : std::filesystem::absolute(options.releases_directory),
+                          definition.role, config_path});
   const auto config = load_node_config(config_path, definition.role, definition.settings_tables);
   PROOFLEDGER_RETURN_IF_ERROR(config);
   const auto key_seed = read_key_file(config->key_file);
   PROOFLEDGER_RETURN_IF_ERROR(key_seed);
   const auto chain = load_genesis_file(config->genesis_file);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
-  const NodeEnvironment environment{*config, **chain, *key_seed};
+  const NodeEnvironment environment{*config, **chain, *key_seed, releases};
   PROOFLEDGER_RETURN_IF_ERROR(find_own_slot(environment, **chain));
   PROOFLEDGER_RETURN_IF_ERROR(check_anonymous_access(*config, **chain));
   const auto https_context = load_https_context(*config);
@@ -82,19 +101,24 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
     PROOFLEDGER_RETURN_IF_ERROR(check_distinct_addresses(*config));
     return check_output_paths(*config).and_then(check_paths);
   }
-  if (is_initializing && !is_development) PROOFLEDGER_RETURN_IF_ERROR(check_new_chain(**chain, *key_seed));
+  if (options.is_initializing && !options.is_development)
+    PROOFLEDGER_RETURN_IF_ERROR(check_new_chain(**chain, *key_seed));
   if (installation) {
     return install_node(config_path, *config, *installation).map([](const InstalledNode& node) {
       fmt::print("{}", format_installed_node(node));
     });
   }
+  if (const Descriptor* block_socket = releases.find_block_socket(); block_socket && definition.run_standby) {
+    PROOFLEDGER_RETURN_IF_ERROR(definition.run_standby(environment, *block_socket));
+  }
+  if (!releases.wait_for_takeover()) return {};
   const auto lock = DataDirectoryLock::acquire(config->data_directory);
   PROOFLEDGER_RETURN_IF_ERROR(lock);
   PROOFLEDGER_RETURN_IF_ERROR(check_paths());
   restrict_to_owner(config->data_directory);
   restrict_genesis_accounts(config->genesis_accounts_file);
   restart_after_abort_on_full_disk(config->data_directory, arguments);
-  if (!is_initializing) return run_nodes(definition, environment, *https_context);
+  if (!options.is_initializing) return run_nodes(definition, environment, *https_context);
   PROOFLEDGER_RETURN_IF_ERROR(definition.initialize(environment));
   store_directory_identity(file_system, config->data_directory, (*chain)->chain_id, definition.role);
   return {};
@@ -103,14 +127,18 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
 }  // namespace
 
 int run_daemon(int argc, const char* const* argv, const DaemonDefinition& definition) {
+  if (const std::optional<int> exit_code = supervise_successor()) return *exit_code;
   reserve_standard_descriptors();
   const std::string role_name = get_role_name(definition.role);
-  std::string config_path;
-  bool is_checking = false;
-  bool is_initializing = false;
-  bool is_development = false;
+  DaemonOptions options;
   CLI::App app(fmt::format("Runs a proofledger {} until SIGTERM or SIGINT.", role_name), "proofledger-" + role_name);
-  app.add_option("--config", config_path, "The node's TOML configuration")->required()->type_name("FILE");
+  app.add_option("--config", options.config_path, "The node's TOML configuration")->required()->type_name("FILE");
+  app.add_option(
+         "--releases-directory", options.releases_directory,
+         "Has the programs of other releases, in directories such as 0.4 (default: ../lib/proofledger/releases)")
+      ->type_name("DIR");
+  app.add_option("--expected-release", options.expected_release, "Fail unless this program is of this release")
+      ->type_name("MAJOR.MINOR");
   app.set_version_flag("--version", fmt::format("{} {}", app.get_name(), get_version()));
   InstallationTarget target;
   CLI::Option* install = app.add_option("--install", target.instance_name,
@@ -119,13 +147,14 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
   app.add_option("--prefix", target.prefix, "Install under this directory instead of /")
       ->needs(install)
       ->type_name("DIR");
-  app.add_flag("--check", is_checking, "Check the configuration and the files that it names, and exit")
+  app.add_flag("--check", options.is_checking, "Check the configuration and the files that it names, and exit")
       ->excludes(install);
   if (definition.initialize) {
-    app.add_flag("--initialize", is_initializing,
+    app.add_flag("--initialize", options.is_initializing,
                  "Create the first voting record of a validator of the genesis, and exit")
         ->excludes(install);
-    app.add_flag("--development", is_development, "Accept a genesis that guarantees under three copies of a block")
+    app.add_flag("--development", options.is_development,
+                 "Accept a genesis that guarantees under three copies of a block")
         ->needs("--initialize");
   }
   try {
@@ -136,12 +165,12 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
 
   // A closed log pipe must not end the node.
   std::signal(SIGPIPE, SIG_IGN);
-  if (!is_checking && !is_initializing && !*install) exit_on_stop_signals();
+  if (*install) options.installation = target;
+  if (!options.is_checking && !options.is_initializing && !*install) exit_on_stop_signals();
   restrict_new_files_to_owner();
   Status status;
   try {
-    status = load_and_run(definition, config_path, is_checking, is_initializing, is_development,
-                          *install ? std::optional(target) : std::nullopt, argv);
+    status = load_and_run(definition, options, argv);
   } catch (const IoError& error) {
     status = make_error("io_error", "{}", error.what());
   } catch (const std::filesystem::filesystem_error& error) {

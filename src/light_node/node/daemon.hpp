@@ -1,14 +1,19 @@
 #pragma once
 
-// What the three daemons share: the command line, start-up checks, the HTTP endpoints and the exit code.
+// What the daemons share: the command line, start-up checks, the HTTP endpoints and the exit code.
 
+#include "chain/epoch_source.hpp"
 #include "net/http.hpp"
 #include "node/config.hpp"
+#include "node/member_report.hpp"
 #include "node/transport_decorator.hpp"
 #include "runtime/node.hpp"
 #include "storage/header_store.hpp"
 
 namespace proofledger {
+
+class Descriptor;
+class ReleaseSwitch;
 
 /// The checked inputs of a node. The data directory exists and is locked, and `chain` is the context of epoch 0.
 /// When a node is created, the key is that of config.self in the latest stored epoch.
@@ -16,6 +21,7 @@ struct NodeEnvironment {
   const NodeConfig& config;
   const ChainContext& chain;
   const KeySeed& key_seed;
+  ReleaseSwitch& releases;
 };
 
 struct DaemonNode {
@@ -34,6 +40,15 @@ struct DaemonNode {
   std::shared_ptr<TransportHandler> transport_handler;
   /// If true, the node is suspended while its disk is full.
   bool writes_to_disk = true;
+  /// Optional. Completes the status of `node`.
+  std::function<void(NodeStatus&)> add_status;
+  /// Only on a holder. See ReportSender.
+  std::function<void(NodeId sender, std::vector<MemberReport>)> on_member_reports;
+  /// Optional. With it, the process switches to another release without destroying `node`, which can be slow.
+  const EpochSource* epochs = nullptr;
+  /// Required with `epochs`. Runs after the node has stopped, and before `dependencies` is destroyed. Returns the epoch
+  /// from which no process of this node has signed, if that is known.
+  std::function<std::optional<Epoch>()> prepare_switch;
 };
 
 struct DaemonDefinition {
@@ -47,6 +62,11 @@ struct DaemonDefinition {
   std::function<Status(const NodeEnvironment&)> initialize;
   /// Optional.
   TransportDecorator decorate_transport;
+  /// Optional. Creates and returns the directory of the file `handovers`, which is the data directory by default.
+  std::function<std::filesystem::path(const NodeConfig&)> prepare_handover_directory;
+  /// Optional. Loads the state for the first create_node while the previous release still runs the node, and returns
+  /// once that has closed `block_socket`. The data directory is not locked yet.
+  std::function<Status(const NodeEnvironment&, const Descriptor& block_socket)> run_standby;
 };
 
 /// Runs a node until SIGTERM or SIGINT. While the key is not a member, it waits for its admission instead.

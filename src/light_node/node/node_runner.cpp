@@ -17,12 +17,17 @@
 #include "node/disk_space.hpp"
 #include "node/halted_node.hpp"
 #include "node/node_endpoints.hpp"
+#include "node/release_monitor.hpp"
+#include "node/release_switch.hpp"
+#include "node/release_wait_node.hpp"
 #include "runtime/graceful_stop.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr Duration slot_check_interval = 100ms;
+/// It adds to the pause of an upgrade.
+constexpr Duration slot_check_interval = 20ms;
+constexpr Duration disk_check_interval = 100ms;
 /// Limits the rate of restarts if writes fail although space seems to be free, as under a quota.
 constexpr Duration disk_full_duration_min = 1s;
 /// How long a member that cannot bind its address looks for a hand-over that has moved it.
@@ -30,8 +35,25 @@ constexpr Duration address_update_timeout = 15s;
 
 enum class RunEnd : uint8_t { stopped, slot_outdated, disk_full, data_deleted };
 
+NodeEnvironment replace_config(const NodeEnvironment& environment, const NodeConfig& config) {
+  return {config, environment.chain, environment.key_seed, environment.releases};
+}
+
+std::filesystem::path prepare_handover_directory(const DaemonDefinition& definition, const NodeConfig& config) {
+  return definition.prepare_handover_directory ? definition.prepare_handover_directory(config) : config.data_directory;
+}
+
+/// Returns only if `release` is this program's, or is not ready. `node` is null, or has stopped.
+void switch_release_if_ready(ReleaseSwitch& releases, ReleaseNumber release, DaemonNode* node) {
+  if (release == get_own_release()) return;
+  if (!releases.has_standby(release) && !releases.get_installed().wait_for_check(release)) return;
+  const std::optional<Epoch> first_process_epoch = node != nullptr ? node->prepare_switch() : std::nullopt;
+  if (node != nullptr) node->dependencies.reset();
+  releases.switch_release(release, first_process_epoch);
+}
+
 HostOptions make_host_options(const NodeEnvironment& environment) {
-  const auto& [config, chain, key_seed] = environment;
+  const auto& [config, chain, key_seed, releases] = environment;
   HostOptions options{.self = config.self,
                       .key_seed = key_seed,
                       .listen_address = config.listen_address,
@@ -76,7 +98,7 @@ HttpLimits get_http_limits(NodeRole role) {
 
 Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironment& environment,
                         const HttpsContext& https_context, DataDirectoryMonitor& monitor) {
-  const auto& [config, chain, key_seed] = environment;
+  const auto& [config, chain, key_seed, releases] = environment;
   HostOptions host_options = make_host_options(environment);
   const DaemonNode* running_node = nullptr;
   host_options.is_client_authenticated = [&running_node](NodeId client) {
@@ -116,8 +138,11 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
   if (created->writes_to_disk) {
     store_directory_identity(runtime.file_system, config.data_directory, chain.chain_id, definition.role);
   }
+  ReleaseMonitor release_monitor(runtime, environment, *created);
   const auto get_status = [&] {
     NodeStatus status = created->node->get_status();
+    if (created->add_status) created->add_status(status);
+    release_monitor.add_status(status);
     (*host)->add_status(status);
     add_disk_status(config.data_directory, status);
     if (https_context) status.numbers["certificate_remaining_seconds"] = get_remaining_validity(https_context) / 1s;
@@ -133,7 +158,7 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
                         get_remaining_validity(https_context) / 24h);
   }
   running_node = &*created;
-  runtime.transport.start(created->transport_handler ? *created->transport_handler : *created->node);
+  runtime.transport.start(release_monitor.get_transport_handler());
   bool is_stopping = false;
   (*host)->handle_stop_signals([&] {
     is_stopping = true;
@@ -141,22 +166,23 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
   });
   StopSignalRecorder signal_recorder;
   RunEnd end = RunEnd::stopped;
-  runtime.scheduler.schedule_periodic(slot_check_interval, [&] {
-    if (is_stopping) return;
-    if (created->writes_to_disk && monitor.find_deleted_directory()) {
-      end = RunEnd::data_deleted;
-    } else if (created->node->is_slot_outdated()) {
-      runtime.logger.info(
-          "the node's membership entry or disk space has changed, or it missed a recovery: starting again");
-      end = RunEnd::slot_outdated;
-    } else if (created->writes_to_disk && is_disk_full(environment.config.data_directory)) {
-      // RocksDB can abort after a failed write, so the node stops before one fails.
-      end = RunEnd::disk_full;
-    } else {
-      return;
-    }
+  const auto end_run = [&](RunEnd cause) {
+    if (is_stopping || end != RunEnd::stopped) return;
+    end = cause;
     exit_on_stop_signals();
     (*host)->stop();
+  };
+  runtime.scheduler.schedule_periodic(slot_check_interval, [&] {
+    if (is_stopping || !created->node->is_slot_outdated()) return;
+    runtime.logger.info(
+        "the node's release, membership entry or disk space has changed, or it missed a recovery: starting again");
+    end_run(created->writes_to_disk && monitor.find_deleted_directory() ? RunEnd::data_deleted : RunEnd::slot_outdated);
+  });
+  runtime.scheduler.schedule_periodic(disk_check_interval, [&] {
+    if (!created->writes_to_disk) return;
+    if (monitor.find_deleted_directory()) return end_run(RunEnd::data_deleted);
+    // RocksDB can abort after a failed write, so the node stops before one fails.
+    if (is_disk_full(environment.config.data_directory)) end_run(RunEnd::disk_full);
   });
   try {
     (*host)->run();
@@ -167,7 +193,11 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     // The caller would start a HaltedNode, which has not received the signal.
     runtime.logger.error("stopping after an I/O error: {}", error.what());
   }
-  return signal_recorder.poll_signal() ? RunEnd::stopped : end;
+  if (signal_recorder.poll_signal()) return RunEnd::stopped;
+  if (end == RunEnd::slot_outdated && created->epochs != nullptr) {
+    switch_release_if_ready(releases, created->epochs->get_chain()->membership.release, &*created);
+  }
+  return end;
 }
 
 DaemonDefinition make_admission_definition(NodeRole role, std::optional<Duration> timeout = {}) {
@@ -182,6 +212,19 @@ DaemonDefinition make_admission_definition(NodeRole role, std::optional<Duration
   return {.role = role, .create_node = create_node};
 }
 
+DaemonDefinition make_release_wait_definition(const DaemonDefinition& definition) {
+  const auto create_node = [&definition](const Runtime& runtime, const NodeEnvironment& environment) {
+    return HandoverStore::open(runtime.file_system, prepare_handover_directory(definition, environment.config),
+                               environment.chain)
+        .map([&](std::unique_ptr<HandoverStore> store) {
+          return DaemonNode{.node = std::make_unique<ReleaseWaitNode>(runtime, std::move(store), definition.role,
+                                                                      SigningKey(environment.key_seed).get_public_key(),
+                                                                      environment.releases.get_installed())};
+        });
+  };
+  return {.role = definition.role, .create_node = create_node};
+}
+
 /// Runs a node and, if its disk fills or its data is deleted, a HaltedNode after it.
 Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEnvironment& environment,
                                 const HttpsContext& https_context, DataDirectoryMonitor& monitor) {
@@ -193,8 +236,8 @@ Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEn
       runtime.logger.error("{}", message);
       return DaemonNode{.node = std::make_unique<HaltedNode>(cause), .writes_to_disk = false};
     };
-    return run_node({.role = config.self.role, .create_node = create_node},
-                    {config, environment.chain, environment.key_seed}, https_context, monitor);
+    return run_node({.role = config.self.role, .create_node = create_node}, replace_config(environment, config),
+                    https_context, monitor);
   };
   const auto wait_for_disk_space = [&](std::string_view detail) {
     const auto resume_time = std::chrono::steady_clock::now() + disk_full_duration_min;
@@ -247,19 +290,19 @@ Result<std::optional<MemberSlot>> find_own_slot(const NodeEnvironment& environme
 Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& environment,
                  const HttpsContext& https_context) {
   DataDirectoryMonitor monitor(environment.config.data_directory);
-  while (!is_member_role(definition.role)) {
-    const auto end = run_node_or_halt(definition, environment, https_context, monitor);
-    PROOFLEDGER_RETURN_IF_ERROR(end);
-    if (*end == RunEnd::stopped) return {};
-  }
+  const bool is_member = is_member_role(definition.role);
   std::optional<MemberSlot> unbound_slot;
   while (true) {
     NodeConfig config = environment.config;
     Result<std::optional<MemberSlot>> slot;
+    ReleaseNumber release;
     try {
       slot =
-          HandoverStore::open(get_native_file_system(), environment.config.data_directory, environment.chain)
-              .and_then([&](const auto& store) {
+          HandoverStore::open(get_native_file_system(), prepare_handover_directory(definition, config),
+                              environment.chain)
+              .and_then([&](const auto& store) -> Result<std::optional<MemberSlot>> {
+                release = store->get_chain()->membership.release;
+                if (!is_member) return std::nullopt;
                 std::ranges::copy(list_former_holder_addresses(*store), std::back_inserter(config.producer_endpoints));
                 return find_own_slot(environment, *store->get_chain());
               });
@@ -270,29 +313,33 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
         throw IoError(error);
       };
       const auto end = run_node_or_halt({.role = definition.role, .create_node = rethrow_error},
-                                        {config, environment.chain, environment.key_seed}, https_context, monitor);
+                                        replace_config(environment, config), https_context, monitor);
       PROOFLEDGER_RETURN_IF_ERROR(end);
       if (*end == RunEnd::stopped) return {};
       continue;
     }
     PROOFLEDGER_RETURN_IF_ERROR(slot);
+    switch_release_if_ready(environment.releases, release, nullptr);
     if (const std::optional<MemberSlot>& member = *slot) {
       config.self = member->id;
       if (config.listen_address.empty()) config.listen_address = member->address;
       PROOFLEDGER_RETURN_IF_ERROR(check_anonymous_access(config, environment.chain));
-    } else {
+    } else if (is_member) {
       config.listen_address.clear();
       config.producer_endpoints = environment.config.producer_endpoints;
     }
-    auto end = run_node_or_halt(*slot ? definition : make_admission_definition(definition.role),
-                                {config, environment.chain, environment.key_seed}, https_context, monitor);
+    DaemonDefinition selected = *slot || !is_member ? definition : make_admission_definition(definition.role);
+    if (release != get_own_release()) {
+      config.listen_address.clear();
+      selected = make_release_wait_definition(definition);
+    }
+    auto end = run_node_or_halt(selected, replace_config(environment, config), https_context, monitor);
     // An empty or restored disk has the address of an earlier epoch, which this machine may no longer own.
     if (!end && end.error().code == "listen_failed" && *slot && environment.config.listen_address.empty() &&
         std::exchange(unbound_slot, *slot) != *slot) {
       config.listen_address.clear();
-      const auto update_end =
-          run_node_or_halt(make_admission_definition(definition.role, address_update_timeout),
-                           {config, environment.chain, environment.key_seed}, https_context, monitor);
+      const auto update_end = run_node_or_halt(make_admission_definition(definition.role, address_update_timeout),
+                                               replace_config(environment, config), https_context, monitor);
       if (update_end) end = update_end;
     }
     PROOFLEDGER_RETURN_IF_ERROR(end);

@@ -13,7 +13,8 @@ void exit_on_stop_signals();
 /// Fails if the key belongs to a member with another role, which no waiting would cure.
 Result<std::optional<MemberSlot>> find_own_slot(const NodeEnvironment& environment, const ChainContext& chain);
 
-/// Runs whichever node the latest stored membership calls for, and the next one each time that changes.
+/// Runs whichever node the latest stored membership calls for, and the next one each time that changes. If it
+/// names another release, that release's program continues the process.
 Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& environment,
                  const HttpsContext& https_context);
 

@@ -3,6 +3,7 @@
 #include "net/host.hpp"
 #include "node/daemon.hpp"
 #include "node/installation.hpp"
+#include "node/release_switch.hpp"
 #include "validator/validator.hpp"
 
 namespace proofledger {
@@ -19,10 +20,14 @@ int run_validator_daemon(int argc, const char* const* argv, const TransportDecor
   const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
     options.fallback_start_id_file =
         prepare_fallback_start_id_file(environment.chain.chain_id, SigningKey(environment.key_seed).get_public_key());
+    options.first_process_epoch = environment.releases.take_first_process_epoch();
     return Validator::create(runtime, environment.chain, complete_options(environment))
         .map([](std::unique_ptr<Validator> validator) {
-          const HeaderStore& header_store = validator->get_header_store();
-          return DaemonNode{.node = std::move(validator), .header_store = &header_store};
+          const Validator& node = *validator;
+          return DaemonNode{.node = std::move(validator),
+                            .header_store = &node.get_header_store(),
+                            .epochs = &node.get_epochs(),
+                            .prepare_switch = [&node] { return node.find_first_process_epoch(); }};
         });
   };
   const auto initialize = [&](const NodeEnvironment& environment) {

@@ -109,6 +109,10 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   ConsensusState get_consensus_state() const override { return voter_.get_consensus_state(); }
 
+  bool is_first_process_after_epoch(const ChainContext& later_chain) const override {
+    return follower_.get_restart_tracker().is_first_process_after_epoch(later_chain);
+  }
+
   void apply_recovery(const HaltRecovery& recovery, bool is_named) override {
     follower_.restore_state(recovery.view_floor, recovery.lock);
     if (is_named) voter_.apply_recovery(recovery);
@@ -306,7 +310,8 @@ class ValidatorNode final : public Validator {
                  .store = *stores_.handovers,
                  .role = NodeRole::validator,
                  .identity_key = identity_key_,
-                 .create_engine = std::bind_front(&ValidatorNode::create_engine, this)}) {
+                 .create_engine = std::bind_front(&ValidatorNode::create_engine, this),
+                 .first_process_epoch = options_.first_process_epoch}) {
     epochs_.start_engine();
   }
 
@@ -318,6 +323,8 @@ class ValidatorNode final : public Validator {
   NodeStatus get_status() const override { return epochs_.get_status(); }
   bool is_slot_outdated() const override { return epochs_.is_slot_outdated(); }
   const HeaderStore& get_header_store() const override { return *stores_.headers; }
+  const EpochSource& get_epochs() const override { return *stores_.handovers; }
+  std::optional<Epoch> find_first_process_epoch() const override { return epochs_.find_first_process_epoch(); }
 
  private:
   ConsensusEngine& create_engine(const Runtime& runtime, const EpochStart& epoch) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "chain/epoch_source.hpp"
 #include "consensus/settings.hpp"
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
@@ -17,6 +18,8 @@ struct ValidatorOptions {
   std::filesystem::path start_id_file;
   /// The fallback file of the key's StartId, or empty.
   std::filesystem::path fallback_start_id_file;
+  /// See EpochSwitch.
+  std::optional<Epoch> first_process_epoch;
 };
 
 class Validator : public Node {
@@ -32,6 +35,9 @@ class Validator : public Node {
 
   /// Holds exactly the heights that this validator reports as final.
   virtual const HeaderStore& get_header_store() const = 0;
+  virtual const EpochSource& get_epochs() const = 0;
+  /// See EpochSwitch.
+  virtual std::optional<Epoch> find_first_process_epoch() const = 0;
 };
 
 }  // namespace proofledger

@@ -247,6 +247,7 @@ void add_cluster_commands(CommandLine& command_line) {
   restart.add_option("--fault", options->fault, "Run the faulty test program with this fault, such as forge-proof");
 
   add_cluster_membership_commands(command_line, group);
+  add_cluster_install_command(command_line, group);
   add_cluster_recovery_command(command_line, group);
 
   add_command(group, "down", "Stop the cluster's processes and keep its data", run_down)

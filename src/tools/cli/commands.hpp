@@ -10,6 +10,8 @@ void add_cluster_commands(CommandLine& command_line);
 void add_diagnose_command(CommandLine& command_line);
 void add_cluster_membership_commands(CommandLine& command_line, CLI::App& cluster_group);
 void add_cluster_recovery_command(CommandLine& command_line, CLI::App& cluster_group);
+void add_cluster_install_command(CommandLine& command_line, CLI::App& cluster_group);
+void add_validator_commands(CommandLine& command_line);
 void add_recovery_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
 void add_membership_commands(CommandLine& command_line);

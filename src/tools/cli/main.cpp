@@ -14,6 +14,7 @@ int main(int argument_count, char** arguments) try {
   add_diagnose_command(command_line);
   add_node_commands(command_line);
   add_membership_commands(command_line);
+  add_validator_commands(command_line);
   add_registry_commands(command_line);
   add_recovery_commands(command_line);
   add_transfer_command(command_line);

@@ -4,6 +4,7 @@
 #include "chain/membership_json.hpp"
 #include "chain/public_key_text.hpp"
 #include "cli/commands.hpp"
+#include "cli/duration_option.hpp"
 #include "cli/governance_signing.hpp"
 #include "cli/membership_options.hpp"
 #include "cli/receipt_summary.hpp"
@@ -14,6 +15,8 @@
 #include "deployment/cluster.hpp"
 #include "files/text_file.hpp"
 #include "governance/change_submission.hpp"
+#include "governance/member_overview.hpp"
+#include "governance/standby_preparation.hpp"
 
 namespace proofledger {
 namespace {
@@ -26,6 +29,7 @@ struct MembershipOptions {
   MembershipEdit edit;
   std::vector<fs::path> member_paths;
   std::vector<std::string> status_urls;
+  uint32_t absence_seconds_min = 0;
   std::vector<std::string> accepted_warnings;
   std::vector<fs::path> change_files;
   fs::path change_file;
@@ -65,6 +69,7 @@ CommandOutput describe_epoch(const ChainContext& chain) {
   const Membership& membership = chain.membership;
   CommandOutput output{.json = {{"chain_id", format_hex(chain.chain_id)},
                                 {"epoch", membership.epoch},
+                                {"release", format_release(membership.release)},
                                 {"checkpoint", format_pinned_checkpoint(make_pinned_checkpoint(chain))},
                                 {"total_stake", std::to_string(chain.total_stake)}}};
   output.text = format_members(output.json);
@@ -103,18 +108,47 @@ Result<CommandOutput> run_show(const MembershipOptions& options, bool shows_gene
   });
 }
 
-/// Only explicit URLs must answer.
-Status query_status_urls(const MembershipOptions& options, ChangeDraft& draft) {
-  const auto explicit_urls = prepare_node_urls(options.sender.connection, "--status-urls", options.status_urls);
-  PROOFLEDGER_RETURN_IF_ERROR(explicit_urls);
-  std::vector<std::string> urls = *explicit_urls;
-  if (const fs::path& directory = options.sender.connection.cluster_directory; urls.empty() && !directory.empty()) {
-    urls = load_cluster(directory).value_or(Cluster()).list_reachable_urls(NodeRole::producer);
+/// Returns --status-urls, or else the URLs of the cluster's holders and replicas, if there is one.
+Result<std::vector<std::string>> list_status_urls(const MembershipOptions& options) {
+  auto urls = prepare_node_urls(options.sender.connection, "--status-urls", options.status_urls);
+  if (const fs::path& directory = options.sender.connection.cluster_directory;
+      urls && urls->empty() && !directory.empty()) {
+    const Cluster cluster = load_cluster(directory).value_or(Cluster());
+    for (const NodeRole role : {NodeRole::producer, NodeRole::replica}) {
+      std::ranges::move(cluster.list_reachable_urls(role), std::back_inserter(*urls));
+    }
   }
+  return urls;
+}
+
+/// Only explicit URLs must answer.
+Status query_status_urls(const MembershipOptions& options, const std::vector<std::string>& urls, ChangeDraft& draft) {
   if (urls.empty()) return {};
   const auto result = record_offline_members(draft, urls);
   if (!options.status_urls.empty()) PROOFLEDGER_RETURN_IF_ERROR(result);
   return {};
+}
+
+Status add_absent_validators(const ChainContext& chain, const std::vector<std::string>& urls, Duration duration,
+                             MembershipEdit& edit) {
+  if (urls.empty()) return make_error(usage_error_code, "--remove-absent needs --status-urls or --cluster");
+  return fetch_member_overview(urls, chain).map([&](const MemberOverview& overview) {
+    std::ranges::move(list_absent_validators(overview, duration), std::back_inserter(edit.removals));
+  });
+}
+
+/// The signatures may be days old, so the readiness is checked again.
+Status prepare_activation(const MembershipOptions& options, const EpochSource& epochs, ChangeDraft draft) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_epoch_open(epochs, draft.file.change.delta));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      verify_governance_signatures(draft.file.chain_id, draft.chain->membership, draft.file.change));
+  const auto urls = list_status_urls(options);
+  PROOFLEDGER_RETURN_IF_ERROR(urls);
+  if (urls->empty())
+    return make_error(usage_error_code, "the activation of a release needs --status-urls or --cluster");
+  PROOFLEDGER_RETURN_IF_ERROR(record_offline_members(draft, *urls));
+  PROOFLEDGER_RETURN_IF_ERROR(check_halt_warnings_accepted(draft, options.accepted_warnings));
+  return check_warnings_accepted(prepare_standbys(draft, *urls, print_progress), options.accepted_warnings);
 }
 
 Result<CommandOutput> run_draft(const MembershipOptions& options) {
@@ -125,11 +159,17 @@ Result<CommandOutput> run_draft(const MembershipOptions& options) {
   edit.additions = std::move(*additions);
   const fs::path& cluster_directory = options.sender.connection.cluster_directory;
   edit.is_development_cluster = !cluster_directory.empty() && load_cluster(cluster_directory).has_value();
-  auto draft = connect_client(options.sender.connection).and_then([&](const std::unique_ptr<Client>& client) {
+  const auto urls = list_status_urls(options);
+  PROOFLEDGER_RETURN_IF_ERROR(urls);
+  auto draft = connect_client(options.sender.connection).and_then([&](const auto& client) -> Result<ChangeDraft> {
+    if (options.absence_seconds_min != 0) {
+      PROOFLEDGER_RETURN_IF_ERROR(
+          add_absent_validators(*client->get_epochs().get_chain(), *urls, options.absence_seconds_min * 1s, edit));
+    }
     return draft_change(client->get_epochs(), edit);
   });
   PROOFLEDGER_RETURN_IF_ERROR(draft);
-  PROOFLEDGER_RETURN_IF_ERROR(query_status_urls(options, *draft));
+  PROOFLEDGER_RETURN_IF_ERROR(query_status_urls(options, *urls, *draft));
   publish_text_file(fs::absolute(options.change_file), format_change_file(draft->file));
   return describe_draft(*draft);
 }
@@ -157,6 +197,9 @@ Result<CommandOutput> run_submit(const MembershipOptions& options) {
   auto session = open_signing_wallet(options.sender);
   PROOFLEDGER_RETURN_IF_ERROR(session);
   PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(*session->client, load_endpoint_options(options.sender.connection)));
+  if (draft->file.change.delta.release) {
+    PROOFLEDGER_RETURN_IF_ERROR(prepare_activation(options, session->client->get_epochs(), *draft));
+  }
   const auto receipt = submit_change(session->wallet, *draft);
   PROOFLEDGER_RETURN_IF_ERROR(receipt);
 
@@ -173,6 +216,12 @@ Result<CommandOutput> run_submit(const MembershipOptions& options) {
   return CommandOutput{.json = std::move(summary)};
 }
 
+void add_status_urls_option(CLI::App& command, MembershipOptions& options, const std::string& description) {
+  add_list_option(command, "--status-urls", options.status_urls, "URL", description + " (default: the cluster's)")
+      ->delimiter(',');
+  add_ca_file_option(command, options.sender.connection);
+}
+
 void add_draft_options(CLI::App& command, MembershipOptions& options) {
   MembershipEdit& edit = options.edit;
   command.add_option("FILE", options.change_file, "The new change file")->required();
@@ -180,14 +229,20 @@ void add_draft_options(CLI::App& command, MembershipOptions& options) {
   add_list_option(command, "--add", options.member_paths, "MEMBER_FILE",
                   "Admit a node, or those of a directory of files");
   add_list_option(command, "--remove", edit.removals, "MEMBER", "Remove a member");
+  command
+      .add_option("--remove-absent", options.absence_seconds_min,
+                  "Remove the validators that have not voted for this long, such as 14d")
+      ->transform(make_duration_parser())
+      ->type_name("DURATION");
   add_attribute_options(command, edit);
   add_list_option(command, "--add-governance-key", edit.added_governance_keys, "KEY", "A public key");
   add_list_option(command, "--remove-governance-key", edit.removed_governance_keys, "KEY", "A public key");
   add_threshold_option(command, edit);
-  add_list_option(command, "--status-urls", options.status_urls, "URL",
-                  "URLs of the producers, to ask which members are offline (default: the cluster's)")
-      ->delimiter(',');
-  add_ca_file_option(command, options.sender.connection);
+  CLI::Option* activation =
+      add_release_option(command, "--activate-release", edit.release, "Switch all nodes to this release");
+  command.add_flag("--withdraw", edit.is_withdrawal, "End the epoch, which voids every other change signed for it")
+      ->excludes(activation);
+  add_status_urls_option(command, options, "URLs of the producers, to ask which members are offline");
 }
 
 }  // namespace
@@ -210,6 +265,9 @@ void add_membership_commands(CommandLine& command_line) {
 
   add_change_file_commands(command_line, group, options, run_review, run_sign, run_submit);
   add_accept_option(*group.get_subcommand("sign"), options->accepted_warnings);
+  CLI::App& submit = *group.get_subcommand("submit");
+  add_accept_option(submit, options->accepted_warnings);
+  add_status_urls_option(submit, *options, "For an activation: URLs of all holders and replicas");
 }
 
 }  // namespace proofledger

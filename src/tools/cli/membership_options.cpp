@@ -33,7 +33,17 @@ CLI::Option* add_threshold_option(CLI::App& command, MembershipEdit& edit) {
 }
 
 void add_accept_option(CLI::App& command, std::vector<std::string>& accepted_warnings) {
-  add_list_option(command, "--accept", accepted_warnings, "CODE", "Sign despite this warning")->delimiter(',');
+  add_list_option(command, "--accept", accepted_warnings, "CODE", "Continue despite this warning")->delimiter(',');
+}
+
+CLI::Option* add_release_option(CLI::App& command, const std::string& name, std::optional<ReleaseNumber>& release,
+                                const std::string& description) {
+  const auto assign = [name, &release](const std::string& text) {
+    const Result<ReleaseNumber> parsed = parse_release(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    release = *parsed;
+  };
+  return command.add_option_function<std::string>(name, assign, description)->type_name("MAJOR.MINOR");
 }
 
 void add_role_argument(CLI::App& command, std::string& role) {

@@ -20,6 +20,8 @@ CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::ve
 void add_attribute_options(CLI::App& command, MembershipEdit& edit);
 CLI::Option* add_threshold_option(CLI::App& command, MembershipEdit& edit);
 void add_accept_option(CLI::App& command, std::vector<std::string>& accepted_warnings);
+CLI::Option* add_release_option(CLI::App& command, const std::string& name, std::optional<ReleaseNumber>& release,
+                                const std::string& description);
 void add_role_argument(CLI::App& command, std::string& role);
 void add_failure_domain_option(CLI::App& command, std::optional<uint32_t>& failure_domain);
 

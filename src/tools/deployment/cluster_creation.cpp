@@ -104,7 +104,7 @@ Membership create_membership(const Cluster& cluster) {
   const auto count_members = [&](NodeRole role) {
     return std::ranges::count(cluster.nodes, role, [](const NodePlan& node) { return node.id.role; });
   };
-  Membership membership;
+  Membership membership{.release = get_own_release()};
   membership.producers.resize(count_members(NodeRole::producer));
   membership.provers.resize(count_members(NodeRole::prover));
   membership.aggregators.resize(count_members(NodeRole::aggregator));

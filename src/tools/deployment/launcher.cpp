@@ -6,11 +6,13 @@
 #include "chain/membership.hpp"
 #include "deployment/node_files.hpp"
 #include "deployment/node_state.hpp"
+#include "deployment/release_installation.hpp"
 #include "deployment/startup_monitor.hpp"
 #include "files/directory_lock.hpp"
 #include "files/permissions.hpp"
 #include "files/text_file.hpp"
 #include "net/host.hpp"
+#include "net/http_json.hpp"
 
 namespace proofledger {
 namespace {
@@ -28,7 +30,11 @@ fs::path get_program_path(std::string_view suffix) {
 std::vector<std::string> make_daemon_arguments(const Cluster& cluster, NodeId node, const std::string& fault = "") {
   std::vector<std::string> arguments{get_program_path(fault.empty() ? get_role_name(node.role) : "faulty-node"),
                                      "--config", cluster.layout.get_config_file(node)};
-  if (!fault.empty()) arguments.insert(arguments.end(), {"--fault", fault});
+  if (fault.empty()) {
+    arguments.insert(arguments.end(), {"--releases-directory", get_releases_directory(cluster.layout, node)});
+  } else {
+    arguments.insert(arguments.end(), {"--fault", fault});
+  }
   return arguments;
 }
 
@@ -136,6 +142,14 @@ Status check_voting_records(std::span<const NodeObservation> observations) {
                     lost_stake, total_stake);
 }
 
+/// Fails if no node has the active release, which means that the programs were replaced instead of installed.
+Status check_releases(std::span<const NodeObservation> observations) {
+  const auto count = std::ranges::count(observations, NodeState::awaiting_release, &NodeObservation::state);
+  if (count == 0 || count < std::ssize(observations)) return {};
+  return make_error("release_missing", "the chain runs release {0}; run \"proofledger cluster install {0} DIR\"",
+                    get_string_member(observations.front().status, "required_release"));
+}
+
 Status wait_for_host(const Cluster& cluster, std::span<const NodePlan> host_nodes, std::span<const StartedNode> started,
                      const LaunchOptions& options, const ProgressReporter& report_progress) {
   const Duration timeout = options.timeout > 0s ? options.timeout : get_default_timeout(cluster);
@@ -148,6 +162,7 @@ Status wait_for_host(const Cluster& cluster, std::span<const NodePlan> host_node
   const auto observations = observe_nodes(cluster, host_nodes, StartupMonitor::status_timeout);
   // With several hosts, the nodes of this one may not know the current stakes yet.
   if (cluster.hosts.size() == 1) PROOFLEDGER_RETURN_IF_ERROR(check_voting_records(observations));
+  PROOFLEDGER_RETURN_IF_ERROR(check_releases(observations));
   const uint64_t initial_height = find_maximum(observations, "finalized_height");
   // A node that was running before may be paused or faulty, so only the most advanced of those is awaited.
   const auto most_advanced = std::ranges::max_element(observations, {}, [](const NodeObservation& observation) {
@@ -157,7 +172,7 @@ Status wait_for_host(const Cluster& cluster, std::span<const NodePlan> host_node
     awaited_nodes.push_back(most_advanced->node);
   }
   return monitor.wait_for_each(awaited_nodes, "be ready and finalize a block", [&](const NodeObservation& observation) {
-    if (observation.state == NodeState::non_member) return true;
+    if (observation.state == NodeState::non_member || observation.state == NodeState::awaiting_release) return true;
     return observation.state == NodeState::ready &&
            observation.find_number("finalized_height").value_or(UINT64_MAX) > initial_height;
   });

@@ -56,6 +56,7 @@ NodeObservation observe_node(const Cluster& cluster, const NodePlan& node, Durat
   } else if (observation.status = fetch_status(cluster, node, timeout); !observation.status.empty()) {
     observation.state = get_member(observation.status, "ready") == true ? NodeState::ready : NodeState::syncing;
     if (!has_node_name(observation.status, node.id)) observation.state = NodeState::non_member;
+    if (observation.find_number("awaits_release") == 1) observation.state = NodeState::awaiting_release;
   } else if (!is_local || process_state == ProcessState::running) {
     observation.state = NodeState::unresponsive;
   }
@@ -80,6 +81,7 @@ const NodeObservation* find_best_informed_producer(std::span<const NodeObservati
 json::object describe_observation(const Cluster& cluster, const NodeObservation& observation) {
   json::object description = describe_node(cluster, observation.node, observation.record);
   description["state"] = get_state_name(observation.state);
+  if (!observation.status.empty()) description["version"] = get_member(observation.status, "version");
   if (const auto height = observation.find_number("finalized_height")) description["finalized_height"] = *height;
   if (observation.state != NodeState::stopped && observation.record && !observation.record->fault.empty()) {
     description["fault"] = observation.record->fault;
@@ -109,7 +111,8 @@ void save_process_record(const ClusterLayout& layout, NodeId node, const Process
 }
 
 const char* get_state_name(NodeState state) {
-  constexpr std::array names{"ready", "syncing", "unresponsive", "paused", "stopped", "remote", "non_member"};
+  constexpr std::array names{"ready",   "syncing", "unresponsive", "paused",
+                             "stopped", "remote",  "non_member",   "awaiting_release"};
   return names.at(static_cast<size_t>(state));
 }
 

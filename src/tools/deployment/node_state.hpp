@@ -30,6 +30,8 @@ enum class NodeState : uint8_t {
   remote,
   /// It answers, but its key is not in the membership: not yet, or no longer.
   non_member,
+  /// It answers, but has no working program of the active release.
+  awaiting_release,
 };
 
 const char* get_state_name(NodeState state);
@@ -38,7 +40,7 @@ struct NodeObservation {
   NodePlan node;
   NodeState state = NodeState::stopped;
   std::optional<ProcessRecord> record;
-  /// The body of /v1/status; empty unless the state is `ready`, `syncing` or `non_member`.
+  /// The body of /v1/status; empty unless the node answers.
   boost::json::object status;
 
   std::optional<uint64_t> find_number(std::string_view name) const;

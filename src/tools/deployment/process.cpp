@@ -13,6 +13,8 @@
 #include <sstream>
 #include <thread>
 
+#include "node/child_process.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -143,10 +145,8 @@ ProcessState get_process_state(const ProcessIdentity& process) {
 Status wait_for_exit(const ProcessIdentity& child) {
   int status = 0;
   if (TEMP_FAILURE_RETRY(::waitpid(child.pid, &status, 0)) < 0) return make_error("node_exited", "exited");
-  if (WIFSIGNALED(status)) return make_error("node_exited", "was terminated by signal {}", WTERMSIG(status));
-  if (WEXITSTATUS(status) == 2) return make_error("arguments_rejected", "rejected its arguments");
-  if (WEXITSTATUS(status) != 0) return make_error("node_exited", "exited with code {}", WEXITSTATUS(status));
-  return {};
+  if (WIFEXITED(status) && WEXITSTATUS(status) == 2) return make_error("arguments_rejected", "rejected its arguments");
+  return check_wait_status(status);
 }
 
 Result<size_t> stop_processes(std::span<const ProcessIdentity> processes, Duration graceful_timeout) {

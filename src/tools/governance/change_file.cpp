@@ -7,7 +7,7 @@
 
 namespace proofledger {
 
-BOOST_DESCRIBE_STRUCT(ChangeFile, (), (chain_id, change, offline_members, handovers))
+BOOST_DESCRIBE_STRUCT(ChangeFile, (), (chain_id, change, offline_members, unready_members, handovers))
 
 namespace {
 
@@ -53,7 +53,10 @@ Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit
     next_membership->custody_policy.signer_count_min = signer_count;
   }
   const MembershipDelta delta = compute_membership_delta(chain->membership, *next_membership);
-  if (delta == MembershipDelta{.epoch = delta.epoch}) {
+  if (delta.release && delta != MembershipDelta{.epoch = delta.epoch, .release = delta.release}) {
+    return make_error("edit_invalid", "the activation of a release cannot be combined with another change");
+  }
+  if (delta == MembershipDelta{.epoch = delta.epoch} && !edit.is_withdrawal) {
     return make_error("change_empty", "the options change nothing in the membership of epoch {}", delta.epoch);
   }
   return verify_change(

@@ -14,6 +14,8 @@ struct ChangeFile {
   MembershipChange change;
   /// The names of the members that were offline at the time of the draft, if the drafter checked. It is not signed.
   std::optional<std::vector<std::string>> offline_members;
+  /// Likewise, for an activation: the members that did not report its release as ready.
+  std::optional<std::vector<std::string>> unready_members;
   /// The encoded hand-overs up to the delta's epoch, with which a signer derives its membership from the genesis.
   Bytes handovers;
 };

@@ -14,6 +14,9 @@ namespace {
 
 using NameSet = std::set<std::string>;
 
+/// Leaves over half of the margin to a halt for the validators that fail during or after the switch.
+constexpr uint64_t ready_stake_percent_min = 85;
+
 double compute_percent(uint64_t part, uint64_t total) {
   return 100.0 * static_cast<double>(part) / static_cast<double>(total);
 }
@@ -208,6 +211,45 @@ void check_governance(const Membership& membership, std::vector<ReviewWarning>& 
   }
 }
 
+/// Adds the members without the release to `absent_members`, which has the offline ones.
+void describe_activation(const ChangeDraft& draft, NameSet& absent_members, ChangeReview& review) {
+  const std::string release = format_release(draft.next_membership.release);
+  review.effects.push_back(fmt::format(
+      "Activates release {}, instead of {}. That cannot be undone, and a node without it stops until it is installed.",
+      release, format_release(draft.chain->membership.release)));
+  if (!draft.file.unready_members) {
+    review.warnings.push_back(
+        {"upgrade_unready",
+         fmt::format(
+             "The draft does not say which members have release {} ready; see `membership draft --status-urls`.",
+             release)});
+    return;
+  }
+  absent_members.insert(draft.file.unready_members->begin(), draft.file.unready_members->end());
+  const std::vector<ValidatorMember>& validators = draft.next_membership.validators;
+  uint64_t ready_stake = 0;
+  for (uint32_t index = 0; index < validators.size(); ++index) {
+    if (!absent_members.contains(format_node_id(make_validator_id(index)))) ready_stake += validators[index].stake;
+  }
+  const uint64_t total_stake = sum_stakes(draft.next_membership);
+  const std::string fact = fmt::format("Validators with {:.1f}% of the stake vote and have release {} ready",
+                                       compute_percent(ready_stake, total_stake), release);
+  review.effects.push_back(fact + ".");
+  if (__uint128_t{ready_stake} * 100 < __uint128_t{total_stake} * ready_stake_percent_min) {
+    review.warnings.push_back(
+        {"upgrade_unready", fmt::format("{}, expected at least {}%.", fact, ready_stake_percent_min)});
+  }
+  std::vector<std::string> server_names;
+  for (const NodeRole role : {NodeRole::producer, NodeRole::prover, NodeRole::aggregator}) {
+    for (NodeId id{role, 0}; id.index < draft.chain->get_member_count(role); ++id.index) {
+      if (absent_members.contains(format_node_id(id))) server_names.push_back(format_node_id(id));
+    }
+  }
+  if (server_names.empty()) return;
+  review.warnings.push_back({"servers_unready", fmt::format("Servers are offline or lack release {}: {}.", release,
+                                                            fmt::join(server_names, ", "))});
+}
+
 }  // namespace
 
 std::string describe_member(const ValidatorMember& validator) {
@@ -265,7 +307,13 @@ ChangeReview review_change(const ChangeDraft& draft) {
 
   const auto& offline_members = draft.file.offline_members;
   if (offline_members) absent_members.insert(offline_members->begin(), offline_members->end());
-  review.warnings = list_membership_warnings(draft.next_membership, absent_members);
+  if (delta.release) describe_activation(draft, absent_members, review);
+  if (delta == MembershipDelta{.epoch = delta.epoch}) {
+    review.effects.push_back(
+        fmt::format("Changes no member, and voids every other change that is signed for epoch {}.", delta.epoch));
+  }
+  std::ranges::move(list_membership_warnings(draft.next_membership, absent_members),
+                    std::back_inserter(review.warnings));
   if (!offline_members) {
     review.warnings.push_back(
         {"offline_members_unknown",
@@ -283,15 +331,18 @@ Status check_warnings_accepted(std::span<const ReviewWarning> warnings, std::spa
     messages.push_back(message);
   }
   if (codes.empty()) return {};
-  return make_error(ErrorCode::from_name(codes.front()), "{} To sign nevertheless, add --accept {}",
+  return make_error(ErrorCode::from_name(codes.front()), "{} To continue nevertheless, add --accept {}",
                     fmt::join(messages, " "), fmt::join(codes, ","));
+}
+
+bool is_halt_warning(const ReviewWarning& warning) {
+  return warning.code.ends_with("_lost") || warning.code == "offline_members_unknown" ||
+         warning.code == "upgrade_unready";
 }
 
 Status check_halt_warnings_accepted(const ChangeDraft& draft, std::span<const std::string> accepted_codes) {
   std::vector<ReviewWarning> warnings = review_change(draft).warnings;
-  std::erase_if(warnings, [](const ReviewWarning& warning) {
-    return !warning.code.ends_with("_lost") && warning.code != "offline_members_unknown";
-  });
+  std::erase_if(warnings, std::not_fn(is_halt_warning));
   return check_warnings_accepted(warnings, accepted_codes);
 }
 

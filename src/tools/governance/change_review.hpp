@@ -26,7 +26,9 @@ ChangeReview review_change(const ChangeDraft& draft);
 /// Fails with the code of the first of `warnings` that is not in `accepted_codes`.
 Status check_warnings_accepted(std::span<const ReviewWarning> warnings, std::span<const std::string> accepted_codes);
 
-/// Like check_warnings_accepted(), for the warnings that the change needs an offline or new member, or may need one.
+/// Returns true if `warning` says that the change needs an offline, new or unready member, or may need one.
+bool is_halt_warning(const ReviewWarning& warning);
+/// Like check_warnings_accepted(), for those warnings.
 Status check_halt_warnings_accepted(const ChangeDraft& draft, std::span<const std::string> accepted_codes);
 
 /// Returns the risks of a valid membership. `absent_members` names those that must not be relied on.

@@ -10,6 +10,7 @@
 #include "base/hex.hpp"
 #include "base/parallel.hpp"
 #include "governance/change_review.hpp"
+#include "governance/member_overview.hpp"
 #include "net/http_json.hpp"
 
 namespace proofledger {
@@ -32,18 +33,6 @@ Status wait_for_epoch(const EpochSource& epochs, Epoch epoch) {
     std::this_thread::sleep_for(poll_interval);
   }
   return {};
-}
-
-Status check_epoch_open(const EpochSource& epochs, const MembershipDelta& delta) {
-  const std::vector<Handover> handovers = epochs.read_handovers(delta.epoch, 0);
-  if (handovers.empty()) return {};
-  const Height height = handovers.front().finality.headers.front().height;
-  if (handovers.front().delta == delta) {
-    return make_error("change_already_applied", "this change already ended epoch {}, at height {}", delta.epoch,
-                      height);
-  }
-  return make_error("change_outdated", "another change ended epoch {} at height {}; draft this one again", delta.epoch,
-                    height);
 }
 
 struct AbsenceReport {
@@ -127,6 +116,18 @@ Status synchronize_epochs(Client& client, const ClientOptions& endpoints) {
   return wait_for_epoch(epochs, header.epoch + (is_last_of_epoch(*epochs.find_chain(header.epoch), header) ? 1 : 0));
 }
 
+Status check_epoch_open(const EpochSource& epochs, const MembershipDelta& delta) {
+  const std::vector<Handover> handovers = epochs.read_handovers(delta.epoch, 0);
+  if (handovers.empty()) return {};
+  const Height height = handovers.front().finality.headers.front().height;
+  if (handovers.front().delta == delta) {
+    return make_error("change_already_applied", "this change already ended epoch {}, at height {}", delta.epoch,
+                      height);
+  }
+  return make_error("change_outdated", "another change ended epoch {} at height {}; draft this one again", delta.epoch,
+                    height);
+}
+
 Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft) {
   const EpochSource& epochs = wallet.get_client().get_epochs();
   const MembershipChange& change = draft.file.change;
@@ -155,6 +156,10 @@ Result<std::set<std::string>> record_offline_members(ChangeDraft& draft, const s
       draft.file.offline_members = std::move(offline.names);
       return std::move(offline.unready_holders);
     });
+    if (const std::optional<ReleaseNumber>& release = draft.file.change.delta.release) {
+      const auto overview = fetch_member_overview(urls, *draft.chain);
+      draft.file.unready_members = overview ? std::optional(list_unready_members(*overview, *release)) : std::nullopt;
+    }
     if (check_halt_warnings_accepted(draft, {}) || std::chrono::steady_clock::now() >= deadline) return unready_holders;
     std::this_thread::sleep_for(absence_poll_interval);
   }

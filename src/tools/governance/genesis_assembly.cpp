@@ -153,7 +153,7 @@ Result<Hash> write_accounts(const GenesisParts& parts, const ChainContext& provi
 
 Result<std::shared_ptr<const ChainContext>> assemble_genesis(const GenesisParts& parts,
                                                              const fs::path& output_directory) {
-  auto membership = edit_membership({}, parts.membership);
+  auto membership = edit_membership({.release = get_own_release()}, parts.membership);
   PROOFLEDGER_RETURN_IF_ERROR(membership);
   Genesis genesis{.timestamp_ms = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms),
                   .proof_profile = parts.proof_profile,

@@ -222,6 +222,7 @@ Result<Membership> edit_membership(Membership membership, const MembershipEdit& 
   assign_default_homes(membership);
   edit_custody_policy(membership, edit);
   PROOFLEDGER_RETURN_IF_ERROR(edit_governance(membership, edit));
+  membership.release = edit.release.value_or(membership.release);
   return membership;
 }
 
@@ -235,6 +236,7 @@ MembershipDelta compute_membership_delta(const Membership& current, const Member
   if (next.governance_keys != current.governance_keys || next.governance_threshold != current.governance_threshold) {
     delta.governance = {next.governance_keys, next.governance_threshold};
   }
+  if (next.release != current.release) delta.release = next.release;
   return delta;
 }
 

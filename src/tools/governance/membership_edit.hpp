@@ -31,6 +31,12 @@ struct MembershipEdit {
   std::vector<std::string> removed_governance_keys;
   std::vector<std::string> added_governance_keys;
   std::optional<uint32_t> governance_threshold;
+
+  /// The release to activate. It must be the only change.
+  std::optional<ReleaseNumber> release;
+  /// Asks for a change without any effect but the end of the epoch, which voids all other changes that are signed for
+  /// it.
+  bool is_withdrawal = false;
 };
 
 /// Keeps the epoch, and does not validate the result. An empty custody policy becomes the default one.

@@ -80,6 +80,7 @@ async function updateDashboard() {
   const parts = [status.node, `chain ${status.chain_id.slice(0, 8)}`];
   if (!isReplica) parts.push(`leader ${status.leader ?? "none"}`);
   getElement("node").textContent = parts.join(" · ");
+  getElement("validators").hidden = isReplica;
   const [shownStages, shownMetrics] = isReplica ? [replicaStages, replicaMetrics] : [stages, metrics];
   getElement("pipeline").replaceChildren(...shownStages.map((stage) => createStage(stage, status)));
   getElement("metrics").replaceChildren(...shownMetrics.map((metric) => createMetric(metric, status)));

@@ -5,6 +5,7 @@ import { runDashboard } from "./dashboard.js";
 import { createElement, formatRoute, getElement, replaceChangedChildren } from "./dom.js";
 import { lookUpAccount, lookUpBlock } from "./lookups.js";
 import { lookUpEntry, lookUpPayment, lookUpPaymentId, lookUpTransfer } from "./transactions.js";
+import { lookUpValidators } from "./validators.js";
 
 const refreshIntervalMs = 1000;
 const lookups = new Map(
@@ -15,6 +16,7 @@ const lookups = new Map(
     payment: lookUpPayment,
     "payment-id": lookUpPaymentId,
     entry: lookUpEntry,
+    validators: lookUpValidators,
   }),
 );
 const tokenForm = /** @type {HTMLFormElement} */ (getElement("token"));

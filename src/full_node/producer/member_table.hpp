@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "node/member_report.hpp"
+#include "runtime/node.hpp"
+
+namespace proofledger {
+
+/// What a producer has seen of one member. It takes part in no rule.
+struct MemberRecord {
+  std::optional<MemberReport> report;
+  /// Since the Unix epoch; 0 if no vote was seen.
+  uint64_t last_vote_time_ms = 0;
+  /// For how long since then this producer has seen blocks become final. A halt or its own downtime adds nothing.
+  uint64_t absent_ms = 0;
+  /// Such time in total, and the part with the validator's votes. Both decay with a time constant of one day.
+  uint64_t observed_us = 0;
+  uint64_t voted_us = 0;
+};
+
+/// By identity key, so that a new member inherits nothing from its slot.
+using MemberRecords = std::map<PublicKey, MemberRecord>;
+
+class MemberTable {
+ public:
+  explicit MemberTable(MemberRecords records) : records_(std::move(records)) {}
+
+  /// Takes a producer's `status` about once a second, and drops the records of former members.
+  void add_sample(const ChainContext& chain, const NodeStatus& status, TimePoint time, uint64_t wall_time_ms);
+  /// Returns true if `report` would replace the stored one of its member.
+  bool is_report_new(const ChainContext& chain, const MemberReport& report, uint64_t wall_time_ms) const;
+  /// `report` must be authentic.
+  void set_report(const ChainContext& chain, const MemberReport& report);
+
+  const MemberRecords& get_records() const { return records_; }
+  /// Returns an empty record for an unknown key.
+  const MemberRecord& get_record(const PublicKey& identity_key) const;
+
+ private:
+  void remove_former_members(const ChainContext& chain);
+
+  MemberRecords records_;
+  Epoch epoch_ = 0;
+  uint64_t ballot_count_ = 0;
+  Height finalized_height_ = 0;
+  /// Of the last sample with a new final block.
+  std::optional<TimePoint> progress_time_;
+};
+
+/// Returns the members of `chain`, by role and index.
+std::vector<NodeId> list_members(const ChainContext& chain);
+
+}  // namespace proofledger

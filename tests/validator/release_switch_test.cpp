@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include "membership/messages.hpp"
+#include "validator/consensus_cluster.hpp"
+
+namespace proofledger {
+namespace {
+
+class ReleaseSwitchTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.run_load(200ms);
+    ASSERT_TRUE(cluster.wait_until_final(1s));
+  }
+
+  Validator& get_validator() { return host.get_node<Validator>(); }
+  uint64_t get_number(const std::string& name) { return cluster.get_number(host.get_id(), name); }
+
+  /// Stops all other nodes, so that no certificate covers a later challenge.
+  void isolate_validator() {
+    for (SimulatedHost* other : cluster.simulator.get_hosts()) {
+      if (other != &host) other->crash();
+    }
+  }
+
+  void deliver_activation() {
+    Handover handover =
+        cluster.chain.make_handover(cluster.ledger.get_headers().back(), {.release = ReleaseNumber{9, 0}});
+    Vote vote = handover.finality.certificate.vote;
+    vote.rank.view = vote.justify_rank.view = 2;
+    handover.finality.certificate = cluster.chain.make_quorum_certificate(vote);
+    ASSERT_TRUE(get_validator().on_message(make_producer_id(0), Channel::membership,
+                                           encode(MembershipMessage(HandoverBatch{{handover}}))));
+    cluster.simulator.run_for(400ms);
+  }
+
+  void start_successor(std::optional<Epoch> first_process_epoch) {
+    host.crash();
+    host.start([this, first_process_epoch](Runtime& runtime) {
+      const ValidatorOptions options{.key_seed = cluster.chain.get_key_seed(host.get_id()),
+                                     .data_directory = "/data",
+                                     .first_process_epoch = first_process_epoch};
+      return Validator::create(runtime, cluster.chain.get_context(), options).value();
+    });
+    cluster.simulator.run_for(400ms);
+    ASSERT_EQ(get_number("epoch"), 1);
+  }
+
+  ConsensusCluster cluster{{.governance_key_count = 1}};
+  SimulatedHost& host = cluster.get_validator_host(0);
+};
+
+TEST_F(ReleaseSwitchTest, OldReleaseNeverRunsTheNewEpoch) {
+  isolate_validator();
+  EXPECT_EQ(get_validator().find_first_process_epoch(), std::nullopt);
+  deliver_activation();
+  EXPECT_EQ(get_validator().get_epochs().get_chain()->membership.epoch, 1);
+  EXPECT_EQ(get_number("epoch"), 0);
+  EXPECT_TRUE(get_validator().is_slot_outdated());
+  EXPECT_EQ(get_validator().find_first_process_epoch(), 1);
+}
+
+TEST_F(ReleaseSwitchTest, ProcessWithAnUncoveredChallengePassesOnNothing) {
+  isolate_validator();
+  host.restart();
+  deliver_activation();
+  EXPECT_TRUE(get_validator().is_slot_outdated());
+  EXPECT_EQ(get_validator().find_first_process_epoch(), std::nullopt);
+}
+
+TEST_F(ReleaseSwitchTest, SuccessorVotesAtOnceOnlyFromTheEpochOfItsTakeover) {
+  isolate_validator();
+  deliver_activation();
+  start_successor(std::nullopt);
+  EXPECT_EQ(get_number("abstaining"), 1);
+  // The predecessor has run epoch 1, and the hand-over that ended it is lost.
+  start_successor(2);
+  EXPECT_EQ(get_number("abstaining"), 1);
+  start_successor(1);
+  EXPECT_EQ(get_number("abstaining"), 0);
+  host.crash();
+}
+
+}  // namespace
+}  // namespace proofledger
