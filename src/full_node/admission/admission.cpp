@@ -18,7 +18,7 @@ constexpr size_t queue_capacity_per_thread = 8192;
 constexpr size_t running_batches_per_thread = 4;
 /// Batches of single transactions share jobs, so more of them run.
 constexpr size_t running_items_per_thread = 32;
-constexpr size_t batch_size_divisor_max = 8;
+constexpr size_t batch_size_divisor_max = 4;
 constexpr size_t duplicate_batch_size = 64;
 /// Duplicates keep at most one of this many threads busy.
 constexpr size_t threads_per_duplicate_batch = 4;
@@ -37,6 +37,10 @@ constexpr size_t change_key_count_max = 16;
 constexpr Duration release_interval = 5ms;
 constexpr uint64_t failing_usage_key = UINT64_MAX;
 constexpr uint64_t anonymous_partner_key = UINT64_MAX;
+
+uint64_t get_session_key(NodeId client, uint64_t usage_key) {
+  return usage_key ^ (uint64_t{client.index} << 32);
+}
 
 bool is_key_used(std::optional<SkipReason> reason) {
   return reason == SkipReason::nonce_used || reason == SkipReason::attempt_used;
@@ -66,6 +70,7 @@ Admission::Admission(const ClientService::Dependencies& dependencies, ClientSess
       queue_({.capacity = queue_capacity_per_thread * dependencies.settings.verifier_thread_count,
               .running_batch_count_max = running_batches_per_thread * dependencies.settings.verifier_thread_count,
               .running_item_count_min = running_items_per_thread * dependencies.settings.verifier_thread_count,
+              .queued_item_count_min = dependencies.settings.verifier_batch_size / batch_size_divisor_max,
               .parallelism = dependencies.settings.verifier_thread_count,
               .batch_size_min = dependencies.settings.verifier_batch_size / batch_size_divisor_max,
               .batch_size_max = dependencies.settings.verifier_batch_size},
@@ -100,6 +105,7 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
   // A loop of its own overlaps the cache misses of the senders' accounts.
   std::vector<uint64_t> usage_keys(hashes.size());
   std::ranges::transform(request.transactions, usage_keys.begin(), std::bind_front(&Admission::get_usage_key, this));
+  for (const uint64_t usage_key : usage_keys) unverified_usage_.prefetch_slots(get_session_key(client, usage_key));
   size_t available_count = get_lane_share(client);
   VerifiedBatch verified;
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -228,8 +234,8 @@ bool Admission::try_start_verification(NodeId client, const Candidate& candidate
   const TimePoint now = candidate.arrival_time;
   if (!can_wait(client, usage_key, now)) return false;
   // A burst that fills the client's share of the queue must not exclude its other senders.
-  const uint64_t session_key = usage_key ^ (uint64_t{client.index} << 32);
-  const bool is_light = unverified_usage_.count_transaction(session_key, now) <= light_sender_rank_max;
+  const bool is_light =
+      unverified_usage_.count_transaction(get_session_key(client, usage_key), now) <= light_sender_rank_max;
   return queue_.push_item(client, candidate, is_light);
 }
 
@@ -417,6 +423,14 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
   const uint64_t client_key = get_client_key(client);
   const size_t credit_count = host.get_admission_credits();
   const auto pause = host.get_executor().pause_execution();
+  // Loops of their own overlap the cache misses.
+  std::vector<uint64_t> usage_keys(batch.candidates.size());
+  std::ranges::transform(batch.candidates, usage_keys.begin(), std::bind_front(&Admission::get_usage_key, this),
+                         &Candidate::transaction);
+  for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
+    sender_usage_.prefetch_slots(usage_keys[index]);
+    delivery_.prefetch_key(get_transaction_key(batch.candidates[index].transaction));
+  }
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
     const Candidate& candidate = batch.candidates[index];
     if (!check_state(client, candidate, batch.refusal_reasons[index], is_ready)) continue;
@@ -425,7 +439,7 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
       accept_candidate(client, candidate, SIZE_MAX, accepted);
       continue;
     }
-    const uint64_t usage_key = get_usage_key(candidate.transaction);
+    const uint64_t usage_key = usage_keys[index];
     if (!can_wait(client, usage_key, now)) {
       sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
       continue;

@@ -25,6 +25,8 @@ class ReceiptDelivery {
   ReceiptDelivery(const ClientService::Dependencies& dependencies, ClientSessions& sessions, ReceiptLookup& lookup);
 
   size_t get_available_count(NodeId client) const;
+  /// Call it some time before a subscription to `key`.
+  void prefetch_key(const TransactionKey& key) const { table_.prefetch_filter(key); }
   const FairQuota& get_quota() const { return table_.get_quota(); }
 
   /// Subscribes to a transaction that the next block would execute, or refuses it as overloaded. Returns true if the

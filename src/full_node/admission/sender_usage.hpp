@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "ledger/flat_array.hpp"
 
 namespace proofledger {
 
@@ -21,6 +22,10 @@ class SenderUsage {
  public:
   /// Clients choose the keys, so `hash_seed` must be secret.
   explicit SenderUsage(uint64_t hash_seed) : hash_seed_(hash_seed) {}
+
+  void prefetch_slots(uint64_t key) {
+    for (const Slot* slot : locate_slots(key)) prefetch_address(slot);
+  }
 
   uint32_t get_rank(uint64_t key, TimePoint now) {
     const auto [first, second] = find_slots(key, now);
@@ -47,10 +52,14 @@ class SenderUsage {
     uint16_t period = 0;
   };
 
-  std::array<Slot*, 2> find_slots(uint64_t key, TimePoint now) {
+  std::array<Slot*, 2> locate_slots(uint64_t key) {
     const uint64_t hash = XXH3_64bits_withSeed(&key, sizeof(key), hash_seed_);
+    return {&slots_[hash % slot_count], &slots_[(hash >> 32) % slot_count]};
+  }
+
+  std::array<Slot*, 2> find_slots(uint64_t key, TimePoint now) {
     const auto period = static_cast<uint16_t>(now.time_since_epoch() / half_life);
-    const std::array slots{&slots_[hash % slot_count], &slots_[(hash >> 32) % slot_count]};
+    const std::array slots = locate_slots(key);
     for (Slot* slot : slots) {
       const int shift = std::min<int>(static_cast<uint16_t>(period - slot->period), 16);
       *slot = {static_cast<uint16_t>(slot->count >> shift), period};

@@ -70,6 +70,8 @@ class SubscriptionTable {
     return entry == shard.end() ? std::span<Subscription>() : std::span(entry->second.data(), entry->second.size());
   }
 
+  void prefetch_filter(const TransactionKey& key) const { prefetch_address(&filter_[get_filter_index(key)]); }
+
   /// A loop of these calls overlaps the cache misses that a later use of the keys would have one after another.
   void prefetch_subscriptions(const TransactionKey& key) {
     Shard& shard = get_shard(key);

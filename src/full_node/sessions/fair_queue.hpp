@@ -22,6 +22,8 @@ class FairQueue {
     size_t running_batch_count_max = 1;
     /// More batches start while fewer items than this are running, so that tiny batches keep the threads busy.
     size_t running_item_count_min = 0;
+    /// Otherwise, fewer items than this wait for more or for a running batch, where larger batches are cheaper.
+    size_t queued_item_count_min = 0;
     /// Within the two size limits, a batch takes 1 / parallelism of the unfinished items.
     size_t parallelism = 1;
     size_t batch_size_min = 1;
@@ -47,10 +49,7 @@ class FairQueue {
   }
 
   void start_batches() {
-    while (!is_paused_ &&
-           (running_batch_count_ < limits_.running_batch_count_max ||
-            running_item_count_ < limits_.running_item_count_min) &&
-           !waiting_owners_.empty()) {
+    while (can_start_batch()) {
       const NodeId client = dequeue_client();
       ++running_batch_count_;
       handler_(client, take_batch(client));
@@ -78,6 +77,13 @@ class FairQueue {
   static size_t get_item_weight(const Item& item) {
     if constexpr (requires { item.get_weight(); }) return item.get_weight();
     return 1;
+  }
+
+  bool can_start_batch() const {
+    if (is_paused_ || waiting_owners_.empty()) return false;
+    if (running_batch_count_ == 0 || running_item_count_ < limits_.running_item_count_min) return true;
+    return running_batch_count_ < limits_.running_batch_count_max &&
+           quota_.get_total_count() - running_item_count_ >= limits_.queued_item_count_min;
   }
 
   void enqueue_client(NodeId client) {
