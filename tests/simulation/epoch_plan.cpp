@@ -6,16 +6,6 @@
 
 namespace proofledger {
 
-std::vector<NodeId> list_members(const ChainContext& chain) {
-  std::vector<NodeId> members;
-  for (const NodeRole role : member_roles) {
-    for (NodeId node{role, 0}; node.index < chain.get_member_count(role); ++node.index) {
-      if (chain.is_member(node)) members.push_back(node);
-    }
-  }
-  return members;
-}
-
 EpochPlan::EpochPlan(const ChainContext& genesis_chain) {
   epochs_.push_back(
       {.chain = {std::shared_ptr<void>(), &genesis_chain}, .layout = GroupLayout(genesis_chain.membership)});

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "chain/member_list.hpp"
 #include "faults/faults.hpp"
 
 namespace proofledger {
@@ -53,8 +54,5 @@ class EpochPlan {
   uint32_t address_count_ = 0;
   bool is_last_change_withdrawn_ = false;
 };
-
-/// Returns the members of `chain`, without vacant slots.
-std::vector<NodeId> list_members(const ChainContext& chain);
 
 }  // namespace proofledger

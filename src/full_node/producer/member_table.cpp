@@ -80,14 +80,4 @@ const MemberRecord& MemberTable::get_record(const PublicKey& identity_key) const
   return entry == records_.end() ? empty_record : entry->second;
 }
 
-std::vector<NodeId> list_members(const ChainContext& chain) {
-  std::vector<NodeId> ids;
-  for (const NodeRole role : member_roles) {
-    for (NodeId id{role, 0}; id.index < chain.get_member_count(role); ++id.index) {
-      if (chain.is_member(id)) ids.push_back(id);
-    }
-  }
-  return ids;
-}
-
 }  // namespace proofledger

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "chain/member_list.hpp"
 #include "node/member_report.hpp"
 #include "runtime/node.hpp"
 
@@ -47,8 +48,5 @@ class MemberTable {
   /// Of the last sample with a new final block.
   std::optional<TimePoint> progress_time_;
 };
-
-/// Returns the members of `chain`, by role and index.
-std::vector<NodeId> list_members(const ChainContext& chain);
 
 }  // namespace proofledger
