@@ -75,6 +75,12 @@ TEST_F(LeaseSchedulerTest, SpreadsEachBlockAsOneWave) {
   EXPECT_THAT(schedule_block(64 * 30), one_wave);
 }
 
+TEST_F(LeaseSchedulerTest, SizesLeasesByThePaceOfTheirLessees) {
+  table.handle_announcement(2, 0, /*pace_percent=*/200);
+  ASSERT_EQ(schedule_block(56 * 40).size(), 4);
+  for (const Lease& lease : leases) EXPECT_EQ(lease.segment_size, lease.producer_index == 2 ? 20 : 40);
+}
+
 TEST_F(LeaseSchedulerTest, RepeatsAllLeasesOfALesseeAtItsFirstTimeout) {
   table.add_lease(append_block(400)->block->get_key(), {{0, 400}, 3, 25});
   run_for(150ms);

@@ -1,12 +1,23 @@
 #include "proving/prover_pool.hpp"
 
+#include <gmock/gmock.h>
+
 #include "proving/holder_fixture.hpp"
 
 namespace proofledger {
 namespace {
 
+using testing::ElementsAre;
+
 constexpr uint32_t thread_count = 4;
 constexpr Duration job_cost = 32ms;
+
+template <typename Field>
+std::vector<Field> list_fields(const std::vector<JobPlan>& jobs, Field JobPlan::* field) {
+  std::vector<Field> values;
+  std::ranges::transform(jobs, std::back_inserter(values), field);
+  return values;
+}
 
 class ProverPoolTest : public HolderFixture {
  protected:
@@ -50,12 +61,12 @@ class ProverPoolTest : public HolderFixture {
   }
 
   /// Returns the number of jobs that the prover answered.
-  size_t answer_jobs(uint32_t prover_index) {
+  size_t answer_jobs(uint32_t prover_index, uint16_t pace_percent = 100) {
     Checkpoint end = make_boundary_checkpoint(genesis_header);
     end.transaction_index = job_cost / 1ms;
     const Proof proof = make_proof(make_boundary_checkpoint(genesis_header), end);
     const std::vector<uint64_t> job_ids = take_job_ids(prover_index);
-    for (const uint64_t job_id : job_ids) receive(prover_index, JobResult{job_id, proof});
+    for (const uint64_t job_id : job_ids) receive(prover_index, JobResult{job_id, proof, pace_percent});
     run_for(4ms);
     return job_ids.size();
   }
@@ -188,8 +199,26 @@ TEST_F(ProverPoolTest, BelievesOnlyARejectionThatASecondProverConfirms) {
 TEST_F(ProverPoolTest, PlansJobsThatFitOneProverAndOneMessage) {
   receive(4, ProverCapacity{20});
   run_for(2ms);
-  EXPECT_EQ(pool.plan_jobs(24, 64), (std::vector<uint32_t>{16, 4, 4}));
-  EXPECT_EQ(pool.plan_jobs(5, 4096), (std::vector<uint32_t>{2, 2, 1}));
+  EXPECT_THAT(list_fields(pool.plan_jobs(24, 64), &JobPlan::segment_count), ElementsAre(16, 4, 4));
+  EXPECT_THAT(list_fields(pool.plan_jobs(5, 4096), &JobPlan::segment_count), ElementsAre(2, 2, 1));
+}
+
+TEST_F(ProverPoolTest, SizesJobsByThePaceOfTheirProvers) {
+  submit_jobs(8);
+  answer_jobs(0, /*pace_percent=*/200);
+  answer_jobs(4);
+  run_for(100ms);
+  EXPECT_EQ(pool.compute_pace_percent(), 133);
+  const std::vector<JobPlan> jobs = pool.plan_jobs(8, 30);
+  EXPECT_THAT(list_fields(jobs, &JobPlan::prover_index), ElementsAre(4, 0));
+  EXPECT_EQ(jobs.at(0).share, 2 * jobs.at(1).share);
+}
+
+TEST_F(ProverPoolTest, BoundsAReportedPaceByTheMedian) {
+  submit_jobs(8);
+  answer_jobs(0, /*pace_percent=*/UINT16_MAX);
+  answer_jobs(4, /*pace_percent=*/0);
+  EXPECT_EQ(pool.compute_pace_percent(), 160);
 }
 
 TEST_F(ProverPoolTest, IgnoresTheResultsOfACancelledTask) {

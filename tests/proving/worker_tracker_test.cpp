@@ -37,7 +37,7 @@ class WorkerTrackerTest : public testing::Test {
     Duration wait_duration{};
     for (; !tracker.is_probe_due(0, /*has_backlog=*/false) && wait_duration < 1min; wait_duration += 10ms)
       run_for(10ms);
-    tracker.start_probe(0, 7, estimate.duration);
+    tracker.start_probe(0, 7, estimate);
     run_for(duration);
     tracker.finish_probe(0, 7);
     return wait_duration;

@@ -41,6 +41,8 @@ struct ProverCapacity {
 struct JobResult {
   uint64_t job_id = 0;
   std::variant<Proof, Error> result;
+  /// The duration of the prover's recent segments, in percent of their cost in the profile.
+  uint16_t pace_percent = 100;
 };
 
 using ProverResponse = std::variant<ProverCapacity, JobResult>;

@@ -1,5 +1,6 @@
 #include "prover/prover.hpp"
 
+#include <cmath>
 #include <map>
 
 #include "membership/epoch_tracker.hpp"
@@ -25,6 +26,32 @@ struct ProducerQueue {
   uint32_t running_count = 0;
   /// The virtual time of start-time fair queuing: it advances by the duration of each step.
   Duration service_time{};
+};
+
+/// Measures the duration of segments relative to their cost. Waiting does not count, so it is independent of the load.
+class PaceMeter {
+ public:
+  void add_segment(Duration duration, Duration cost) {
+    const Seconds weight = std::max<Seconds>(duration, cost);
+    const double decay = std::exp(-std::min(weight / horizon, 1.0 / segment_count_min));
+    duration_sum_ = (duration_sum_ * decay) + duration;
+    cost_sum_ = (cost_sum_ * decay) + cost;
+  }
+
+  uint16_t get_percent() const {
+    return static_cast<uint16_t>(std::clamp(100 * duration_sum_ / cost_sum_, 100.0, double{UINT16_MAX}));
+  }
+
+ private:
+  using Seconds = std::chrono::duration<double>;
+
+  /// The average covers this much thread time, and at least `segment_count_min` segments.
+  static constexpr Seconds horizon = 3s;
+  static constexpr int segment_count_min = 8;
+
+  /// The initial values keep the fixed costs of a few tiny segments from counting as a pace.
+  Seconds duration_sum_ = 50ms;
+  Seconds cost_sum_ = 50ms;
 };
 
 struct RunningStep {
@@ -218,11 +245,18 @@ class Prover final : public Node {
       if (--running->pending_thread_count > 0) return;
       queues_[producer_index].service_time += runtime_.scheduler.get_time() - start_time;
       timer_.record_step(step_names[static_cast<size_t>(step->kind)], start_time);
+      if (step->kind == StepKind::segment && running->output) measure_pace(*step, start_time);
       finish_step(producer_index, *step, std::move(running->output));
     };
     workers_.submit([epoch = epoch_, step, running] { running->output = run_step(*epoch, *step); }, finish_thread);
     for (uint32_t index = 1; index < thread_count; ++index)
       workers_.submit([epoch = epoch_, step] { epoch->proof_system->assist_proof(step->input); }, finish_thread);
+  }
+
+  void measure_pace(const Step& step, TimePoint start_time) {
+    const auto weight = static_cast<int64_t>(sum_weights(std::get<SegmentWitness>(step.input).transactions));
+    const Duration cost = compute_transfer_cost(epoch_->chain->genesis.proof_profile) * weight / slot_width_;
+    if (cost >= 1ms) pace_.add_segment(runtime_.scheduler.get_time() - start_time, cost);
   }
 
   void finish_step(uint32_t producer_index, const Step& step, Result<StepOutput> output) {
@@ -233,6 +267,7 @@ class Prover final : public Node {
     if (std::optional<JobResult> result = queues_[producer_index].steps.finish_step(step, std::move(output))) {
       timer_.record_step(step.is_merge_job ? "prover_merge_job" : "prover_witness_job", step.arrival_time);
       counters_["rejected_jobs_total"] += std::holds_alternative<Error>(result->result);
+      result->pace_percent = pace_.get_percent();
       send_response(producer_index, std::move(*result));
     }
     return_job_if_over_quota(producer_index, step.job_id);
@@ -265,6 +300,7 @@ class Prover final : public Node {
   StepTimer timer_{runtime_.scheduler};
   std::shared_ptr<const EpochState> epoch_;
   std::vector<ProducerQueue> queues_;
+  PaceMeter pace_;
   bool is_draining_ = false;
   uint32_t last_served_index_ = 0;
   /// The service time at which the last step started.

@@ -71,7 +71,8 @@ WorkEstimate CostModel::estimate_work(const WorkSize& size, uint32_t thread_coun
   const uint32_t slot_count = count_slots(thread_count);
   WorkEstimate estimate{.busy_time = estimate_busy_time(size.transaction_count, thread_count),
                         .duration = transfer_cost_ * divide_rounding_up(size.transaction_count, size.leaf_count) *
-                                    divide_rounding_up(size.leaf_count, slot_count)};
+                                    divide_rounding_up(size.leaf_count, slot_count),
+                        .is_merge = size.transaction_count == 0};
   for (int64_t child_count = size.leaf_count; child_count > 1;) {
     const int64_t parent_count = divide_rounding_up(child_count, merge_arity_);
     estimate.busy_time += merged_child_cost_ * child_count / thread_count;

@@ -19,6 +19,8 @@ struct WorkEstimate {
   Duration busy_time{};
   /// From its start on idle threads to its proof.
   Duration duration{};
+  /// A merge does not wait for the segments before it.
+  bool is_merge = false;
 };
 
 /// Sizes and expected durations of proving work under one proof profile.
@@ -34,8 +36,9 @@ class CostModel {
 
   /// Returns the most transactions in a segment. Segments are smaller if that occupies more threads.
   uint32_t get_segment_size() const { return segment_size_; }
+  Duration estimate_segment(uint32_t segment_size) const { return estimate_busy_time(segment_size, slot_width_); }
   /// Returns the duration of the smallest segment that a lease may name.
-  Duration get_segment_duration_min() const { return estimate_busy_time(clamp_segment_size(0), slot_width_); }
+  Duration get_segment_duration_min() const { return estimate_segment(clamp_segment_size(0)); }
   uint32_t get_merge_arity() const { return merge_arity_; }
   /// Returns the most proofs that one prover should merge. Slow merges get one wave of its slots, because a round trip
   /// costs less than a second wave.

@@ -167,9 +167,9 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
   const WorkerTracker& lessees = table_.get_lessees();
   const Height height = block.descriptor.height;
   // Segments shorter than the queue before them would only add merges.
-  const uint32_t segment_size_min = has_backlog_
-                                        ? costs.get_segment_size()
-                                        : costs.fit_segment_size(lessees.estimate_queue_time(candidate.producer_index));
+  const double pace = lessees.get_pace(candidate.producer_index);
+  const auto queued_cost = std::chrono::round<Duration>(lessees.estimate_queue_time(candidate.producer_index) / pace);
+  const uint32_t segment_size_min = has_backlog_ ? costs.get_segment_size() : costs.fit_segment_size(queued_cost);
   const uint64_t segment_count = costs.count_slots(candidate.thread_count);
   const auto make_lease = [&](uint32_t segment_size) {
     segment_size = std::max(segment_size, segment_size_min);
@@ -183,15 +183,16 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
   if (2 * block_size <= segment_count * costs.get_segment_size()) {
     return make_lease(costs.select_segment_size(block_size, candidate.thread_count));
   }
-  std::vector<ThreadGroup> groups{{candidate.delay, candidate.thread_count}};
+  const ThreadGroup group{candidate.delay, candidate.thread_count, pace};
+  std::vector<ThreadGroup> groups{group};
   for (const Candidate& other : list_candidates(block.descriptor.height)) {
     if (other.producer_index != candidate.producer_index && !lessees.is_late(other.producer_index))
-      groups.push_back({other.delay, other.thread_count});
+      groups.push_back({other.delay, other.thread_count, lessees.get_pace(other.producer_index)});
   }
   const Duration finish_time = compute_finish_time(
       std::move(groups), costs.estimate_busy_time(gap.get_size() * block_size / get_full_range(block).end, 1),
       costs.get_segment_duration_min());
-  return make_lease(costs.fit_segment_size(finish_time - candidate.delay));
+  return make_lease(costs.fit_segment_size(group.compute_share(finish_time)));
 }
 
 void LeaseScheduler::add_probes(const BlockKey& block, std::vector<Lease>& leases) {
@@ -227,9 +228,11 @@ std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate(
   const HolderContext& holder = context_.holder;
   const WorkerTracker& lessees = table_.get_lessees();
   const auto rank = [&](const Candidate& candidate) {
+    const auto segment_duration =
+        context_.costs.get_segment_duration_min() * lessees.get_pace(candidate.producer_index);
     // The leader wins ties, which saves a round trip for a lone transfer.
-    return std::tuple(lessees.is_late(candidate.producer_index), !has_capacity(candidate), candidate.delay,
-                      candidate.producer_index != holder.self_index,
+    return std::tuple(lessees.is_late(candidate.producer_index), !has_capacity(candidate),
+                      candidate.delay + segment_duration, candidate.producer_index != holder.self_index,
                       lessees.estimate_delay(candidate.producer_index, lease_duration_));
   };
   std::optional<Candidate> best;

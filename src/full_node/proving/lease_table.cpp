@@ -10,7 +10,7 @@ constexpr size_t record_count_max = 16384;
 void LeaseTable::add_lease(const BlockKey& block, const Lease& lease) {
   const uint32_t index = lease.producer_index;
   const WorkEstimate estimate = estimate_lease(lease);
-  if (lease.is_probe) return lessees_.start_probe(index, block.height, estimate.duration);
+  if (lease.is_probe) return lessees_.start_probe(index, block.height, estimate);
   if (record_count_ >= record_count_max) return;
   std::vector<Record>& records = records_[block];
   const TimePoint now = context_.holder.get_time();
@@ -20,6 +20,11 @@ void LeaseTable::add_lease(const BlockKey& block, const Lease& lease) {
   records.push_back({lease, now, lessees_.add_assignment(index, estimate, grace_period)});
   leased_counts_[index] += lease.get_weight();
   ++record_count_;
+}
+
+void LeaseTable::handle_announcement(uint32_t producer_index, Height height, uint16_t pace_percent) {
+  if (pace_percent != 0) lessees_.set_pace(producer_index, pace_percent);
+  lessees_.finish_probe(producer_index, height);
 }
 
 WorkEstimate LeaseTable::estimate_lease(const Lease& lease) const {

@@ -22,8 +22,8 @@ class LeaseTable {
 
   /// lease.producer_index must be valid. A probe gets no record.
   void add_lease(const BlockKey& block, const Lease& lease);
-  /// Ends the probe of a producer if it is for the block at `height`.
-  void handle_announcement(uint32_t producer_index, Height height) { lessees_.finish_probe(producer_index, height); }
+  /// Ends the probe of a producer if it is for the block at `height`. A `pace_percent` of 0 is no report.
+  void handle_announcement(uint32_t producer_index, Height height, uint16_t pace_percent);
   /// Removes the leases that are proven, and those of dropped blocks and of producers that are down or banned.
   void update();
   void handle_tick();

@@ -1,7 +1,5 @@
 #include "proving/lease_worker.hpp"
 
-#include <numeric>
-
 namespace proofledger {
 namespace {
 
@@ -78,20 +76,28 @@ bool LeaseWorker::is_running(const TaskKey& key, TaskId id) const {
   return found != tasks_.end() && found->second.id == id && context_.pipeline.find_block(key.block) != nullptr;
 }
 
-void LeaseWorker::prove_range(const TaskKey& key, TaskId id, const ProofRange& range,
-                              const std::vector<uint32_t>& job_sizes, ProofCallback on_done) {
-  const std::vector<ProofCallback> callbacks = context_.provers.merge_results(id, job_sizes.size(), std::move(on_done));
-  const uint32_t segment_count = std::reduce(job_sizes.begin(), job_sizes.end());
-  const auto get_boundary = [&](uint64_t segment_index) {
-    return range.begin + static_cast<uint32_t>(segment_index * range.get_size() / segment_count);
-  };
-  for (uint32_t index = 0, first_segment = 0; index < job_sizes.size(); first_segment += job_sizes[index++]) {
-    start_job(key, id, {get_boundary(first_segment), get_boundary(first_segment + job_sizes[index])}, job_sizes[index],
-              callbacks[index]);
+void LeaseWorker::prove_range(const TaskKey& key, TaskId id, const ProofRange& range, const std::vector<JobPlan>& jobs,
+                              ProofCallback on_done) {
+  uint64_t remaining_share = 0;
+  for (const JobPlan& job : jobs) remaining_share += job.share;
+  std::vector<std::pair<ProofRange, JobPlan>> parts;
+  uint32_t begin = range.begin;
+  for (JobPlan job : jobs) {
+    const auto size =
+        static_cast<uint32_t>(((range.end - begin) * job.share + (remaining_share / 2)) / remaining_share);
+    remaining_share -= job.share;
+    if (size == 0) continue;
+    // Rounding can leave a job too few or too many transactions for its segments.
+    job.segment_count = std::clamp(job.segment_count, context_.costs.count_segments(size, UINT32_MAX), size);
+    parts.emplace_back(ProofRange{begin, begin + size}, job);
+    begin += size;
   }
+  const std::vector<ProofCallback> callbacks = context_.provers.merge_results(id, parts.size(), std::move(on_done));
+  for (size_t index = 0; index < parts.size(); ++index)
+    start_job(key, id, parts[index].first, parts[index].second, callbacks[index]);
 }
 
-void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& range, uint32_t segment_count,
+void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& range, const JobPlan& plan,
                             const ProofCallback& on_done) {
   const uint32_t transaction_count = context_.get_block(key.block.height).descriptor.transaction_count;
   const SegmentRange witness_range{key.block.height, range.begin, std::min(range.end, transaction_count)};
@@ -100,15 +106,19 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
     context_.record_step(range.begin == key.range.begin ? "first_witness" : "later_witness", tasks_.at(key).start_time);
     // Senders with many nonce ranges can make a witness exceed the message size.
     if (range.get_size() > 1 && estimate_witness_size(witness) > job_input_size_max) {
-      return prove_range(key, id, range, {(segment_count + 1) / 2, std::max(segment_count / 2, 1U)}, on_done);
+      const JobPlan half{.segment_count = (plan.segment_count + 1) / 2, .share = 1};
+      return prove_range(key, id, range, {half, half}, on_done);
     }
-    context_.provers.submit_job(id, std::move(witness), segment_count, [=, this](Result<Proof> proof) {
-      if (!is_running(key, id)) return;
-      if (!proof && proof.error().code == "signature_invalid") {
-        on_invalid_signature_(context_.pipeline.get_block(key.block.height).ordered, range);
-      }
-      on_done(std::move(proof));
-    });
+    context_.provers.submit_job(
+        id, std::move(witness), plan.segment_count,
+        [=, this](Result<Proof> proof) {
+          if (!is_running(key, id)) return;
+          if (!proof && proof.error().code == "signature_invalid") {
+            on_invalid_signature_(context_.pipeline.get_block(key.block.height).ordered, range);
+          }
+          on_done(std::move(proof));
+        },
+        plan.prover_index);
   });
 }
 
@@ -118,7 +128,7 @@ void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
   context_.holder.request_update();
   if (proof) {
     on_proven_(key.block.height);
-    return context_.proofs.publish_proof(std::move(*proof));
+    return context_.proofs.publish_proof(std::move(*proof), context_.provers.compute_pace_percent());
   }
   context_.holder.runtime.logger.error("transactions {} to {} of block {} are unprovable: {}", key.range.begin,
                                        key.range.end - 1, key.block.height, proof.error().message);

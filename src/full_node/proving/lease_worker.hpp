@@ -52,10 +52,10 @@ class LeaseWorker {
   bool deliver_existing_proof(const TaskKey& key) const;
   bool is_running(const TaskKey& key, TaskId id) const;
   void start_task(const TaskKey& key, Task& task);
-  /// Calls `on_done` only while the task runs. `job_sizes` has the number of segments of each consecutive job.
-  void prove_range(const TaskKey& key, TaskId id, const ProofRange& range, const std::vector<uint32_t>& job_sizes,
+  /// Calls `on_done` only while the task runs.
+  void prove_range(const TaskKey& key, TaskId id, const ProofRange& range, const std::vector<JobPlan>& jobs,
                    ProofCallback on_done);
-  void start_job(const TaskKey& key, TaskId id, const ProofRange& range, uint32_t segment_count,
+  void start_job(const TaskKey& key, TaskId id, const ProofRange& range, const JobPlan& plan,
                  const ProofCallback& on_done);
   void finish_task(const TaskKey& key, Result<Proof> proof);
 

@@ -43,6 +43,8 @@ struct LeaseGrant {
 /// A proof that the sender made, or checked against its own chain.
 struct ProofAnnouncement {
   Proof proof;
+  /// ProverPool::compute_pace_percent() of the sender, if this is the result of its lease; otherwise 0.
+  uint16_t pace_percent = 0;
 };
 
 using ProvingMessage = std::variant<LeaseGrant, ProofAnnouncement>;

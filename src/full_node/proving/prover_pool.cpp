@@ -1,7 +1,10 @@
 #include "proving/prover_pool.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
+
+#include "proving/load_balance.hpp"
 
 namespace proofledger {
 namespace {
@@ -31,26 +34,57 @@ void ProverPool::start_epoch() {
   update_ownership();
 }
 
-std::vector<uint32_t> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segment_size) const {
+std::vector<JobPlan> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segment_size) const {
   const auto job_size_max = static_cast<uint32_t>(
       std::clamp<size_t>(job_input_size_max / witness_size_per_transaction / segment_size, 1, job_segment_count_max));
-  std::vector<uint32_t> capacities;
+  const Duration segment_duration = costs_.estimate_segment(segment_size);
+  std::vector<JobPlan> wave;
   for (const uint32_t index : list_preferred_provers()) {
-    for (uint32_t count = costs_.count_slots(provers_[index].thread_count); count > 0; count -= capacities.back()) {
-      capacities.push_back(std::min(count, job_size_max));
+    for (uint32_t count = costs_.count_slots(provers_[index].thread_count); count > 0;
+         count -= wave.back().segment_count) {
+      wave.push_back({.segment_count = std::min(count, job_size_max), .prover_index = index});
     }
   }
-  if (capacities.empty()) capacities.push_back(1);
   // The largest job is dispatched first, and so gets the prover that has enough threads for it.
-  std::ranges::sort(capacities, std::greater());
-  std::vector<uint32_t> job_sizes;
-  for (; segment_count > 0; segment_count -= job_sizes.back()) {
-    job_sizes.push_back(std::min(segment_count, capacities[job_sizes.size() % capacities.size()]));
+  std::ranges::stable_sort(wave, {}, [&](const JobPlan& job) {
+    return std::pair(-int64_t{job.segment_count}, tracker_.estimate_start_delay(*job.prover_index, segment_duration) +
+                                                      (segment_duration * tracker_.get_pace(*job.prover_index)));
+  });
+  if (wave.empty()) wave.push_back({.segment_count = 1});
+  std::vector<JobPlan> jobs;
+  for (uint32_t count = segment_count; count > 0; count -= jobs.back().segment_count) {
+    const uint32_t job_size = std::min(count, wave[jobs.size() % wave.size()].segment_count);
+    jobs.push_back({.segment_count = job_size, .share = job_size});
   }
-  return job_sizes;
+  if (jobs.size() < 2 || jobs.size() > wave.size()) return jobs;
+  wave.resize(jobs.size());
+  wave.back().segment_count = jobs.back().segment_count;
+  return balance_jobs(wave, segment_duration).value_or(jobs);
 }
 
-void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done) {
+std::optional<std::vector<JobPlan>> ProverPool::balance_jobs(std::vector<JobPlan> jobs,
+                                                             Duration segment_duration) const {
+  std::vector<ThreadGroup> groups;
+  Duration work{};
+  for (const JobPlan& job : jobs) {
+    const uint32_t index = job.prover_index.value();
+    groups.push_back(
+        {tracker_.estimate_start_delay(index, segment_duration), job.segment_count, tracker_.get_pace(index)});
+    work += segment_duration * job.segment_count;
+  }
+  const Duration share_min = costs_.get_segment_duration_min() / 2;
+  const Duration finish_time = compute_finish_time(groups, work, share_min);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    const Duration share = groups[index].compute_share(finish_time);
+    if (share > costs_.estimate_segment(costs_.get_segment_size())) return std::nullopt;
+    jobs[index].share = share < share_min ? 0 : share.count() * jobs[index].segment_count;
+  }
+  std::erase_if(jobs, [](const JobPlan& job) { return job.share == 0; });
+  return jobs.empty() ? std::nullopt : std::optional(std::move(jobs));
+}
+
+void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done,
+                            std::optional<uint32_t> planned_index) {
   if (get_extent(input).front().first < context_.chain->base_header.height) return;
   const auto* witness = std::get_if<SegmentWitness>(&input);
   const WorkSize size = witness != nullptr
@@ -58,7 +92,12 @@ void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count,
                             : WorkSize{0, static_cast<uint32_t>(std::get<MergeInput>(input).children.size())};
   const uint64_t job_id = ++job_count_;
   Job& job = jobs_[job_id];
-  job = {.id = job_id, .task = task, .size = size, .extent = get_extent(input), .on_done = std::move(on_done)};
+  job = {.id = job_id,
+         .task = task,
+         .size = size,
+         .extent = get_extent(input),
+         .on_done = std::move(on_done),
+         .planned_index = planned_index};
   job.request =
       encode_shared<ProverRequest>(JobRequest{job_id, std::move(input), segment_count, costs_.get_merge_arity()});
   const bool has_backlog = std::ranges::all_of(
@@ -77,7 +116,7 @@ void ProverPool::send_probes(const Job& job, bool has_backlog) {
     context_.runtime.transport.send(make_prover_id(index), Channel::proving, job.request);
     prover.probe_job_id = job.id;
     prover.probe_extent = job.extent;
-    tracker_.start_probe(index, job.id, costs_.estimate_work(job.size, prover.thread_count).duration);
+    tracker_.start_probe(index, job.id, costs_.estimate_work(job.size, prover.thread_count));
   }
 }
 
@@ -161,8 +200,8 @@ std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
     // A prover may be cut off together with its home, before its link here times out.
     const bool is_suspected = !provers_[index].is_owned &&
                               !context_.peers.is_responsive(context_.chain->membership.provers[index].home_producer);
-    return std::tuple(tracker_.is_late(index), is_suspected, get_distance(index),
-                      duration + tracker_.estimate_start_delay(index, duration));
+    return std::tuple(tracker_.is_late(index), is_suspected, get_distance(index), index != job.planned_index,
+                      (duration * tracker_.get_pace(index)) + tracker_.estimate_start_delay(index, duration));
   };
   std::optional<uint32_t> best;
   for (uint32_t step = 0; step < provers_.size(); ++step) {
@@ -300,6 +339,7 @@ ProverPool::Extent ProverPool::get_extent(const JobInput& input) {
 
 void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
   auto* error = std::get_if<Error>(&result.result);
+  if (error == nullptr) tracker_.set_pace(prover_index, result.pace_percent);
   if (Prover& prover = provers_[prover_index]; prover.probe_job_id != 0 && prover.probe_job_id == result.job_id) {
     prover.probe_job_id = 0;
     if (error == nullptr) verify_result(prover_index, std::move(result), prover.probe_extent);
@@ -384,6 +424,13 @@ uint32_t ProverPool::count_threads(const std::vector<uint32_t>& prover_indexes) 
   uint32_t count = 0;
   for (const uint32_t index : prover_indexes) count += provers_[index].thread_count;
   return count;
+}
+
+uint16_t ProverPool::compute_pace_percent() const {
+  double speed = 0;
+  for (const uint32_t index : list_preferred_provers())
+    speed += provers_[index].thread_count / tracker_.get_pace(index);
+  return speed == 0 ? 100 : static_cast<uint16_t>(std::round(100 * count_preferred_threads() / speed));
 }
 
 uint32_t ProverPool::count_connected_threads() const {

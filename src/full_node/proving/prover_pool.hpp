@@ -16,6 +16,15 @@ using ProofCallback = std::function<void(Result<Proof>)>;
 /// Leaves room in a message for what an estimate omits.
 inline constexpr size_t job_input_size_max = message_size_max / 2;
 
+/// One part of a range.
+struct JobPlan {
+  uint32_t segment_count = 0;
+  /// Its size, relative to those of the other parts.
+  uint64_t share = 0;
+  /// The prover for whose pace it is sized.
+  std::optional<uint32_t> prover_index;
+};
+
 /// Runs jobs on provers, and repeats a job on another prover if its prover is late, disconnects, rejects it, or returns
 /// an invalid proof. Other producers would blame this one for a prover's bad proof.
 ///
@@ -29,10 +38,12 @@ class ProverPool {
   /// Cancels all jobs. Jobs for blocks of earlier epochs are ignored from now on.
   void start_epoch();
   TaskId create_task() { return ++task_count_; }
-  /// Divides `segment_count` segments into jobs that each fit the slots of one prover, and returns their sizes.
-  std::vector<uint32_t> plan_jobs(uint32_t segment_count, uint32_t segment_size) const;
+  /// Divides `segment_count` segments into jobs that each fit the slots of one prover, and
+  /// that finish together if the maximum segment size permits it.
+  std::vector<JobPlan> plan_jobs(uint32_t segment_count, uint32_t segment_size) const;
   /// Calls `on_done` later, unless the task is cancelled first. An error means that the input is invalid.
-  void submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done);
+  void submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done,
+                  std::optional<uint32_t> planned_index = std::nullopt);
   /// Merges adjacent proofs into one. Calls `on_done` at once if there is only one.
   void merge_proofs(TaskId task, std::vector<Proof> proofs, ProofCallback on_done);
   /// Returns a callback for each of `part_count` adjacent proofs. `on_done` gets their merge, or else the first error,
@@ -48,6 +59,8 @@ class ProverPool {
   uint32_t count_owned_threads() const { return count_threads(list_owned_provers()); }
   /// Returns the owned threads without those of stragglers, unless all owned provers are stragglers.
   uint32_t count_preferred_threads() const { return count_threads(list_preferred_provers()); }
+  /// Returns how long the preferred threads take together, in percent of the cost in the profile.
+  uint16_t compute_pace_percent() const;
   uint32_t count_connected_threads() const;
   bool is_connected(uint32_t prover_index) const { return provers_[prover_index].thread_count > 0; }
   StepTimer& get_timer() { return timer_; }
@@ -83,9 +96,13 @@ class ProverPool {
     std::vector<Dispatch> dispatches;
     /// The first prover that rejected the job.
     std::optional<uint32_t> rejecting_index;
+    std::optional<uint32_t> planned_index;
   };
   using JobIterator = std::map<uint64_t, Job>::iterator;
 
+  /// Sets shares with which the `jobs` of one wave finish together, and drops those not worth their merge. Returns
+  /// nothing if a segment would exceed the maximum size.
+  std::optional<std::vector<JobPlan>> balance_jobs(std::vector<JobPlan> jobs, Duration segment_duration) const;
   bool is_owner(uint32_t prover_index) const;
   void update_ownership();
   void update_costs();

@@ -16,7 +16,9 @@ ProvingService::ProvingService(const Dependencies& dependencies)
       context_{dependencies.context, dependencies.costs, dependencies.pipeline, provers_, proofs_},
       table_(context_),
       worker_(context_, dependencies.on_invalid_signature,
-              [this](Height height) { table_.handle_announcement(context_.holder.self_index, height); }),
+              [this](Height height) {
+                table_.handle_announcement(context_.holder.self_index, height, provers_.compute_pace_percent());
+              }),
       merger_(context_),
       extensions_(context_, dependencies.custody),
       probe_(context_),
@@ -119,8 +121,8 @@ Status ProvingService::handle_message(NodeId peer, ByteSpan message) {
   auto decoded = decode<ProvingMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
   if (const auto* grant = std::get_if<LeaseGrant>(&*decoded)) return handle_grant(peer.index, *grant);
-  Proof& proof = std::get<ProofAnnouncement>(*decoded).proof;
-  table_.handle_announcement(peer.index, proof.statement.begin.sealed_block.height + 1);
+  auto& [proof, pace_percent] = std::get<ProofAnnouncement>(*decoded);
+  table_.handle_announcement(peer.index, proof.statement.begin.sealed_block.height + 1, pace_percent);
   return proofs_.handle_announcement(peer.index, std::move(proof));
 }
 

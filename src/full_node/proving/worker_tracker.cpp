@@ -12,17 +12,29 @@ constexpr Duration overhead_noise_max = 5ms;
 constexpr Duration timeout_margin = 20ms;
 /// A stall of most workers at once is probably the caller's own, so it extends the timeouts, by at most this much.
 constexpr Duration common_stall_max = 400ms;
-/// Multiples of the median slowdown: from which a worker gets less work, is a straggler, and is late however steady.
+/// Multiples of the median slowdown: from which an idle worker is probed, is a straggler, and is late however steady.
 constexpr double noise_ratio = 1.1;
-constexpr double straggler_ratio = 1.5;
+constexpr double straggler_ratio = 2;
 constexpr double tolerated_ratio_max = 2;
 /// From this median slowdown on, workers are increasingly ranked by their outstanding work, and fully at 1 more.
-constexpr double contended_slowdown_min = 1.5;
+constexpr double contended_slowdown_min = 3;
+constexpr double pace_ratio_max = 4;
+/// A stall says little about the next one. Shares that follow single results overload the workers that were lucky.
+constexpr Duration delay_horizon = 2s;
+constexpr double usual_deviation_count = 4;
 constexpr Duration probe_interval_min = 400ms;
 constexpr Duration probe_backoff_max = 30s;
 
+using Seconds = std::chrono::duration<double>;
+
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>((duration + overhead_duration) * factor);
+}
+
+/// The pace also lengthens the merges, which the worker's measured delay covers.
+WorkEstimate apply_pace(const WorkEstimate& estimate, double pace) {
+  const auto added_time = std::chrono::round<Duration>(estimate.busy_time * (pace - 1));
+  return {estimate.busy_time + added_time, estimate.duration + added_time};
 }
 
 Duration compute_timeout(Duration expected_duration, double slowdown) {
@@ -35,20 +47,33 @@ double WorkerTracker::Assignment::compute_slowdown(TimePoint time) const {
   return std::max(1.0, std::chrono::duration<double>(time - start_time) / (expected_duration + overhead_duration));
 }
 
+double WorkerTracker::Assignment::compute_delay_seconds(TimePoint time) const {
+  return Seconds(time - start_time - expected_duration).count();
+}
+
+void WorkerTracker::set_pace(uint32_t worker_index, uint16_t pace_percent) {
+  workers_[worker_index].pace = std::max(pace_percent / 100.0, 1.0);
+}
+
+double WorkerTracker::get_pace(uint32_t worker_index) const {
+  return std::min(workers_[worker_index].pace, pace_ratio_max * median_pace_);
+}
+
 WorkerTracker::AssignmentId WorkerTracker::add_assignment(uint32_t worker_index, const WorkEstimate& estimate,
                                                           Duration grace_period) {
   Worker& worker = workers_[worker_index];
   const TimePoint now = scheduler_.get_time();
   const TimePoint start_time = now + grace_period;
   const Duration queue_time = estimate_queue_time(worker_index);
-  Duration expected_duration = queue_time + estimate.duration;
+  const WorkEstimate paced = apply_pace(estimate, get_pace(worker_index));
+  Duration expected_duration = queue_time + paced.duration;
   if (!worker.assignments.empty()) {
     // Running work is not preempted, so a short assignment can take as long as the previous one.
     const Assignment& previous = worker.assignments.rbegin()->second;
     expected_duration = std::max(expected_duration, previous.start_time + previous.expected_duration - start_time);
   }
-  worker.assignments[++assignment_count_] = {start_time, expected_duration, estimate.busy_time};
-  worker.busy_until = now + queue_time + estimate.busy_time;
+  worker.assignments[++assignment_count_] = {start_time, expected_duration, paced.busy_time, estimate.is_merge};
+  worker.busy_until = now + queue_time + paced.busy_time;
   postpone_probe(worker, estimate.duration);
   return {worker_index, assignment_count_};
 }
@@ -91,17 +116,25 @@ void WorkerTracker::record_result(Worker& worker, const Assignment& assignment) 
   const double age_weight =
       std::chrono::duration<double>(now - std::exchange(worker.sample_time, now)) / probe_interval_min;
   worker.slowdown += error * std::clamp(age_weight, error > 0 ? 1.0 / 2 : 1.0 / 8, 3.0 / 4);
-  const double overhead_share =
-      std::chrono::duration<double>(now - assignment.start_time - assignment.expected_duration) / overhead_duration;
-  worker.overhead_share +=
-      (std::clamp(overhead_share, 0.0, 1.0) - worker.overhead_share) * std::clamp(age_weight, 1.0 / 8, 3.0 / 4);
+  if (!assignment.is_merge) record_delay(worker, assignment);
   if (worker.is_late && assignment.start_time >= worker.change_time && !exceeds_timeout(worker, assignment, now)) {
     worker.is_late = false;
     worker.change_time = now;
     worker.slowdown = assignment.compute_slowdown(now);
-    worker.overhead_share = median_overhead_share_;
+    worker.delay_seconds = median_delay_seconds_;
+    worker.deviation_seconds = 0;
   }
   worker.current_slowdown = worker.slowdown;
+  worker.current_delay_seconds = worker.delay_seconds;
+}
+
+void WorkerTracker::record_delay(Worker& worker, const Assignment& assignment) {
+  const TimePoint now = scheduler_.get_time();
+  const double error = assignment.compute_delay_seconds(now) - worker.delay_seconds;
+  const double weight =
+      std::clamp(Seconds(now - std::exchange(worker.delay_sample_time, now)) / delay_horizon, 1.0 / 40, 1.0 / 2);
+  worker.delay_seconds += std::max(weight, 1.0 / static_cast<double>(++worker.delay_sample_count)) * error;
+  worker.deviation_seconds += weight * (std::abs(error) - worker.deviation_seconds);
 }
 
 double WorkerTracker::compute_median(std::span<const uint32_t> peer_indexes, double Worker::* value) const {
@@ -121,13 +154,18 @@ void WorkerTracker::handle_tick(std::span<const uint32_t> peer_indexes) {
   const TimePoint time = std::exchange(tick_time_, scheduler_.get_time());
   for (Worker& worker : workers_) {
     worker.current_slowdown = worker.slowdown;
+    worker.current_delay_seconds = worker.delay_seconds;
     for (const auto& [sequence, assignment] : worker.assignments) {
+      worker.current_delay_seconds =
+          std::max(worker.current_delay_seconds,
+                   assignment.compute_delay_seconds(time) - (usual_deviation_count * worker.deviation_seconds));
       worker.current_slowdown = std::max(worker.current_slowdown, assignment.compute_slowdown(time));
     }
   }
   median_slowdown_ = compute_median(peer_indexes, &Worker::slowdown);
   median_current_slowdown_ = compute_median(peer_indexes, &Worker::current_slowdown);
-  median_overhead_share_ = compute_median(peer_indexes, &Worker::overhead_share);
+  median_pace_ = compute_median(peer_indexes, &Worker::pace);
+  median_delay_seconds_ = peer_indexes.empty() ? 0 : compute_median(peer_indexes, &Worker::current_delay_seconds);
   for (uint32_t index = 0; index < workers_.size(); ++index) {
     for (auto& [sequence, assignment] : workers_[index].assignments) {
       if (assignment.is_overdue || !exceeds_timeout(workers_[index], assignment, time)) continue;
@@ -174,7 +212,12 @@ void WorkerTracker::set_probe_required(uint32_t worker_index, bool is_required) 
 void WorkerTracker::reset_workers() {
   for (Worker& worker : workers_) {
     worker = {.slowdown = worker.slowdown,
-              .overhead_share = worker.overhead_share,
+              .pace = worker.pace,
+              .delay_seconds = worker.delay_seconds,
+              .deviation_seconds = worker.deviation_seconds,
+              .current_delay_seconds = worker.delay_seconds,
+              .delay_sample_time = worker.delay_sample_time,
+              .delay_sample_count = worker.delay_sample_count,
               .current_slowdown = worker.slowdown,
               .sample_time = worker.sample_time};
   }
@@ -199,21 +242,17 @@ Duration WorkerTracker::estimate_delay(uint32_t worker_index, Duration duration)
 
 // The fastest workers get no larger shares than the median, which would keep their threads busy into the next block.
 Duration WorkerTracker::estimate_excess_delay(uint32_t worker_index, Duration duration) const {
-  const double slowdown = workers_[worker_index].current_slowdown;
-  const Duration overhead = get_excess_overhead(workers_[worker_index]);
-  if (slowdown <= noise_ratio * median_current_slowdown_) return overhead;
-  return overhead + scale_duration(duration, (slowdown / median_current_slowdown_) - 1);
+  const Worker& worker = workers_[worker_index];
+  // A delay that is too short to be worth a probe expires, and real work measures it again.
+  if (worker.assignments.empty() && worker.slowdown <= noise_ratio * median_slowdown_ &&
+      scheduler_.get_time() - worker.sample_time > probe_interval_min) {
+    return {};
+  }
+  const auto excess = std::chrono::round<Duration>(Seconds(worker.current_delay_seconds - median_delay_seconds_));
+  return excess > std::max(overhead_noise_max, duration / 16) ? excess : Duration();
 }
 
-// It is too short to be worth a probe, so it expires, and real work measures it again.
-Duration WorkerTracker::get_excess_overhead(const Worker& worker) const {
-  if (scheduler_.get_time() - worker.sample_time > probe_interval_min) return {};
-  const auto excess =
-      std::chrono::round<Duration>(overhead_duration * (worker.overhead_share - median_overhead_share_));
-  return excess > overhead_noise_max ? excess : Duration();
-}
-
-// If most workers are slower than the profile, their queue times expire before their queues do. Slowdowns lag behind
+// If most workers are far slower than their pace, their queue times expire before their queues do. Slowdowns lag behind
 // the queues, so ranking by them would give all work to one worker after the other. See
 // journal/measurements/one-machine.md.
 Duration WorkerTracker::estimate_start_delay(uint32_t worker_index, Duration duration) const {
@@ -233,10 +272,10 @@ bool WorkerTracker::is_probe_due(uint32_t worker_index, bool has_backlog) const 
          scheduler_.get_time() >= worker.next_probe_time + backoff;
 }
 
-void WorkerTracker::start_probe(uint32_t worker_index, uint64_t probe_id, Duration expected_duration) {
+void WorkerTracker::start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate) {
   Worker& worker = workers_[worker_index];
-  worker.probe = {probe_id, Assignment{scheduler_.get_time(), expected_duration}};
-  postpone_probe(worker, expected_duration);
+  worker.probe = {probe_id, Assignment{scheduler_.get_time(), apply_pace(estimate, get_pace(worker_index)).duration}};
+  postpone_probe(worker, estimate.duration);
 }
 
 void WorkerTracker::finish_probe(uint32_t worker_index, uint64_t probe_id) {

@@ -8,6 +8,10 @@ namespace proofledger {
 
 /// The one judge of lateness. Its workers are a producer's provers, or a leader's lessees.
 ///
+/// A worker reports its *pace*, the duration of its segments over their cost, which scales its expected durations. Its
+/// *delay* is the moving average of what results take beyond that. Work is sized by these two, neither of which depends
+/// on the size of the work.
+///
 /// A worker's *slowdown* is the moving average of measured over expected durations. Timeouts follow the median
 /// slowdown, so workers that are all slow are not late. A worker that misses a timeout is *late*: its assignments
 /// should be repeated elsewhere, and it should get only probes, which are copies that nothing waits for, until it
@@ -22,6 +26,8 @@ class WorkerTracker {
   WorkerTracker(const Scheduler& scheduler, size_t worker_count) : scheduler_(scheduler), workers_(worker_count) {}
 
   void set_worker_count(size_t worker_count) { workers_.resize(worker_count); }
+  /// Records what the worker reports about its threads.
+  void set_pace(uint32_t worker_index, uint16_t pace_percent);
   /// The timeout starts after `grace_period`, which does not count as the worker's delay.
   AssignmentId add_assignment(uint32_t worker_index, const WorkEstimate& estimate, Duration grace_period = {});
   /// Records that the worker has delivered a valid result.
@@ -39,6 +45,8 @@ class WorkerTracker {
   /// Cancels all assignments, and forgets all but the slowdowns.
   void reset_workers();
 
+  /// At least 1, and bounded by the median, so that a false report extends no timeout by much.
+  double get_pace(uint32_t worker_index) const;
   bool is_late(uint32_t worker_index) const { return workers_[worker_index].is_late; }
   /// Returns true if the worker is late, or far slower than the median.
   bool is_straggler(uint32_t worker_index) const;
@@ -52,16 +60,16 @@ class WorkerTracker {
   Duration estimate_queue_time(uint32_t worker_index) const;
   /// Returns what the worker adds to work of `duration`.
   Duration estimate_delay(uint32_t worker_index, Duration duration) const;
-  /// Returns how much more it adds than the median worker, as the work that the latter does in that time.
+  /// Returns by how much its delay exceeds the median, unless that is negligible for work of `duration`.
   Duration estimate_excess_delay(uint32_t worker_index, Duration duration) const;
-  /// Returns the delay by which workers are ranked for work of `duration`, in time at the profile's speed.
+  /// Returns the delay by which workers are ranked for work of `duration`.
   Duration estimate_start_delay(uint32_t worker_index, Duration duration) const;
 
   /// Returns true if the worker gets no work because it is late or slow, and should be measured again. With a backlog,
   /// its capacity is worth more than the delay of one block, so earlier lateness does not count.
   bool is_probe_due(uint32_t worker_index, bool has_backlog) const;
   /// Replaces the worker's previous probe.
-  void start_probe(uint32_t worker_index, uint64_t probe_id, Duration expected_duration);
+  void start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate);
   /// Has no effect unless `probe_id` is that of the worker's probe.
   void finish_probe(uint32_t worker_index, uint64_t probe_id);
 
@@ -70,20 +78,28 @@ class WorkerTracker {
     TimePoint start_time;
     Duration expected_duration{};
     Duration busy_time{};
+    bool is_merge = false;
     bool is_overdue = false;
     /// Its worker is silent, while another has finished later and longer work in time. So no common stall delays it.
     bool is_overtaken = false;
 
     /// Returns the slowdown that a result at `time` would show.
     double compute_slowdown(TimePoint time) const;
+    double compute_delay_seconds(TimePoint time) const;
   };
   struct Worker {
     std::map<uint64_t, Assignment> assignments;
     std::optional<std::pair<uint64_t, Assignment>> probe;
     TimePoint busy_until;
     double slowdown = 1;
-    /// The moving average of the part of the allowance for overhead that it uses, which `slowdown` ignores.
-    double overhead_share = 0;
+    double pace = 1;
+    /// The moving averages of what its results take beyond their expected duration, and of the absolute error of that.
+    double delay_seconds = 0;
+    double deviation_seconds = 0;
+    /// At least `delay_seconds`, and what the unfinished assignments showed at the last tick beyond its deviation.
+    double current_delay_seconds = 0;
+    TimePoint delay_sample_time;
+    uint64_t delay_sample_count = 0;
     /// At least `slowdown`, and what the unfinished assignments showed at the last tick.
     double current_slowdown = 1;
     TimePoint sample_time;
@@ -95,7 +111,7 @@ class WorkerTracker {
   };
 
   void record_result(Worker& worker, const Assignment& assignment);
-  Duration get_excess_overhead(const Worker& worker) const;
+  void record_delay(Worker& worker, const Assignment& assignment);
   bool exceeds_timeout(const Worker& worker, const Assignment& assignment, TimePoint time) const;
   double compute_median(std::span<const uint32_t> peer_indexes, double Worker::* value) const;
   void postpone_probe(Worker& worker, Duration duration) const;
@@ -105,7 +121,8 @@ class WorkerTracker {
   uint64_t assignment_count_ = 0;
   double median_slowdown_ = 1;
   double median_current_slowdown_ = 1;
-  double median_overhead_share_ = 0;
+  double median_pace_ = 1;
+  double median_delay_seconds_ = 0;
   TimePoint tick_time_;
 };
 

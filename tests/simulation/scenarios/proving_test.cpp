@@ -15,6 +15,14 @@ TEST(ProvingTest, SlowProverDoesNotDelayBlocksAtPeakLoad) {
   EXPECT_LT(report.latency_p99_ms, 120);
 }
 
+// With shares that ignored the pace of provers, the median was 246 ms and the p99 395 ms.
+TEST(ProvingTest, HostsThatStallGetSmallerShares) {
+  const auto report = run_proving_benchmark(
+      {.warm_up_duration = 1s, .duration = 1s, .hosts = {.stall_share_max = 0.5, .charges_witnesses = true}});
+  EXPECT_LT(report.latency_p50_ms, 230);
+  EXPECT_LT(report.latency_p99_ms, 320);
+}
+
 // The provers complete about 78,000 transfers a second.
 TEST(ProvingTest, ProversThatShareTheirCoresKeepUpWithThreeQuartersOfTheirCapacity) {
   const auto report = run_proving_benchmark(
