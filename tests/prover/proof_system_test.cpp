@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/segment_split.hpp"
 #include "prover/step_queue.hpp"
 #include "support/test_ledger.hpp"
 
@@ -104,7 +105,7 @@ class StepQueueTest : public ProofSystemTest {
     if (step.kind == StepKind::merge) return queue.finish_step(step, merge(std::get<MergeInput>(step.input).children));
     const auto& witness = std::get<SegmentWitness>(step.input);
     if (step.kind == StepKind::segment) return queue.finish_step(step, system->prove_segment(witness));
-    return queue.finish_step(step, split_witness(context, witness, step.segment_count));
+    return queue.finish_step(step, split_witness_by_sizes(context, witness, step.segment_sizes));
   }
 
   JobRequest request{.job_id = 1, .input = ledger.committer->build_witness({1, 0, 6}), .segment_count = 6};
@@ -121,6 +122,17 @@ TEST_F(StepQueueTest, EveryTreeShapeProvesTheBlock) {
       EXPECT_EQ(queue.get_size(), 0U);
     }
   }
+}
+
+TEST_F(StepQueueTest, UnequalSegmentsProveTheBlock) {
+  queue.add_job(request, 1000, TimePoint(), {3, 2, 1});
+  run_step(queue.take_next_step());
+  for (const size_t size : {3, 2, 1}) {
+    const Step step = queue.take_next_step();
+    EXPECT_EQ(std::get<SegmentWitness>(step.input).transactions.size(), size);
+    run_step(step);
+  }
+  EXPECT_TRUE(verify_as_block_proof(std::get<Proof>(run_step(queue.take_next_step()).value().result)));
 }
 
 TEST_F(StepQueueTest, StepOfACancelledJobDoesNotAffectANewJobWithItsId) {

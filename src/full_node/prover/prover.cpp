@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 
+#include "ledger/segment_split.hpp"
 #include "membership/epoch_tracker.hpp"
 #include "prover/proof_system.hpp"
 #include "prover/step_queue.hpp"
@@ -77,7 +78,7 @@ Result<StepOutput> run_step(const EpochState& epoch, const Step& step) {
   if (step.kind == StepKind::merge) return epoch.proof_system->merge_proofs(std::get<MergeInput>(step.input).children);
   const auto& witness = std::get<SegmentWitness>(step.input);
   if (step.kind == StepKind::segment) return epoch.proof_system->prove_segment(witness);
-  return split_witness(*epoch.chain, witness, step.segment_count);
+  return split_witness_by_sizes(*epoch.chain, witness, step.segment_sizes);
 }
 
 class Prover final : public Node {
@@ -166,33 +167,54 @@ class Prover final : public Node {
   }
 
   Status enqueue_job(uint32_t producer_index, JobRequest job, size_t encoded_size) {
-    PROOFLEDGER_RETURN_IF_ERROR(validate_job_size(job, epoch_->chain->genesis.proof_profile));
+    PROOFLEDGER_RETURN_IF_ERROR(validate_job_size(job, get_profile()));
     const uint64_t job_id = job.job_id;
     if (is_draining_) {
       return_job(producer_index, job_id, "the prover is stopping");
       return {};
     }
-    fit_segment_count(job);
-    queues_[producer_index].steps.add_job(std::move(job), encoded_size, runtime_.scheduler.get_time());
+    std::vector<uint32_t> segment_sizes = plan_segments(job);
+    queues_[producer_index].steps.add_job(std::move(job), encoded_size, runtime_.scheduler.get_time(),
+                                          std::move(segment_sizes));
     return_job_if_over_quota(producer_index, job_id);
     start_steps();
     return {};
   }
 
-  /// Spreads `job` over the idle slots if most are idle.
-  /// A segment that waits for the last steps of an earlier job ends late, and then makes the next job wait in turn.
-  void fit_segment_count(JobRequest& job) const {
+  /// Sizes the segments of a job of one wave so that they end together. Otherwise a segment that waits for an earlier
+  /// job ends late, and makes the next job wait in turn. Returns nothing for other jobs.
+  std::vector<uint32_t> plan_segments(const JobRequest& job) const {
     const auto* witness = std::get_if<SegmentWitness>(&job.input);
-    if (witness == nullptr || job.segment_count > slot_count_ || running_count_ > slot_count_ / 4) return;
-    const size_t size_max = compute_segment_size_max(epoch_->chain->genesis.proof_profile);
-    const auto count_min = std::min(
-        job.segment_count, static_cast<uint32_t>((sum_weights(witness->transactions) + size_max - 1) / size_max));
-    job.segment_count = std::clamp(slot_count_ - running_count_, count_min, job.segment_count);
+    if (witness == nullptr || job.segment_count == 1 || job.segment_count > slot_count_) return {};
+    const ProofProfile& profile = get_profile();
+    ProverLoad load;
+    for (const ProducerQueue& queue : queues_) queue.steps.add_load(load, profile);
+    // The load is in CPU time under the profile, which a slot works off at this rate.
+    const double rate = 100.0 * slot_width_ / pace_.get_percent();
+    for (const auto& [step, start_time] : start_times_) {
+      const auto done_cost = std::chrono::round<Duration>((runtime_.scheduler.get_time() - start_time) * rate);
+      load.running_steps.push_back(std::max(compute_step_cost(*step, profile) - done_cost, Duration()));
+    }
+    std::ranges::sort(load.running_steps, std::greater());
+    std::vector<Duration> delays = estimate_slot_delays(load, slot_count_);
+    delays.resize(job.segment_count);
+
+    const auto count = static_cast<uint32_t>(witness->transactions.size());
+    const auto weight = static_cast<int64_t>(sum_weights(witness->transactions));
+    const Duration transaction_cost = compute_transfer_cost(profile) * weight / count;
+    const SegmentLimits limits{
+        .size_min =
+            static_cast<uint32_t>(std::max<int64_t>(2 * compute_merged_child_cost(profile) / transaction_cost, 1)),
+        .size_max = std::max(static_cast<uint32_t>(int64_t{compute_segment_size_max(profile)} * count / weight),
+                             (count + job.segment_count - 1) / job.segment_count)};
+    return plan_segment_sizes(std::move(delays), count, transaction_cost, limits);
   }
+
+  const ProofProfile& get_profile() const { return epoch_->chain->genesis.proof_profile; }
 
   void return_job_if_over_quota(uint32_t producer_index, uint64_t job_id) {
     StepQueue& steps = queues_[producer_index].steps;
-    const size_t wave_size = size_t{slot_count_} * compute_segment_size_max(epoch_->chain->genesis.proof_profile);
+    const size_t wave_size = size_t{slot_count_} * compute_segment_size_max(get_profile());
     if (steps.get_size() <= std::max(queued_size_min, wave_size * queued_size_per_transaction)) return;
     return_job(producer_index, job_id, fmt::format("{} bytes of jobs are queued", steps.get_size()));
     steps.cancel_job(job_id);
@@ -236,6 +258,7 @@ class Prover final : public Node {
     last_service_time_ = queues_[producer_index].service_time = get_service_time(producer_index);
     auto step = std::make_shared<const Step>(queues_[producer_index].steps.take_next_step());
     if (step->kind == StepKind::segment) timer_.record_step("prover_segment_wait", step->arrival_time);
+    start_times_[step.get()] = runtime_.scheduler.get_time();
     ++running_count_;
     ++queues_[producer_index].running_count;
     running_segment_count_ += step->kind == StepKind::segment;
@@ -254,12 +277,12 @@ class Prover final : public Node {
   }
 
   void measure_pace(const Step& step, TimePoint start_time) {
-    const auto weight = static_cast<int64_t>(sum_weights(std::get<SegmentWitness>(step.input).transactions));
-    const Duration cost = compute_transfer_cost(epoch_->chain->genesis.proof_profile) * weight / slot_width_;
+    const Duration cost = compute_step_cost(step, get_profile()) / slot_width_;
     if (cost >= 1ms) pace_.add_segment(runtime_.scheduler.get_time() - start_time, cost);
   }
 
   void finish_step(uint32_t producer_index, const Step& step, Result<StepOutput> output) {
+    start_times_.erase(&step);
     --running_count_;
     --queues_[producer_index].running_count;
     running_segment_count_ -= step.kind == StepKind::segment;
@@ -301,6 +324,8 @@ class Prover final : public Node {
   std::shared_ptr<const EpochState> epoch_;
   std::vector<ProducerQueue> queues_;
   PaceMeter pace_;
+  /// Of the running steps.
+  std::map<const Step*, TimePoint> start_times_;
   bool is_draining_ = false;
   uint32_t last_served_index_ = 0;
   /// The service time at which the last step started.

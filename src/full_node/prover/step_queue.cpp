@@ -1,5 +1,7 @@
 #include "prover/step_queue.hpp"
 
+#include "ledger/segment_split.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -9,6 +11,14 @@ Status check_count(std::string_view name, size_t count, size_t count_min, size_t
 }
 
 }  // namespace
+
+Duration compute_step_cost(const Step& step, const ProofProfile& profile) {
+  if (step.kind == StepKind::split) return {};
+  if (const auto* merge = std::get_if<MergeInput>(&step.input))
+    return compute_merged_child_cost(profile) * std::ssize(merge->children);
+  return compute_transfer_cost(profile) *
+         static_cast<int64_t>(sum_weights(std::get<SegmentWitness>(step.input).transactions));
+}
 
 Status validate_job_size(const JobRequest& request, const ProofProfile& profile) {
   PROOFLEDGER_RETURN_IF_ERROR(check_count("merge_arity", request.merge_arity, 2, merge_child_count_max));
@@ -37,7 +47,8 @@ void StepQueue::Job::add_subtree(TreeNode root, size_t leaf_count, size_t arity)
   }
 }
 
-void StepQueue::add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time) {
+void StepQueue::add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time,
+                        std::vector<uint32_t> segment_sizes) {
   const auto [entry, is_new] = jobs_.try_emplace(request.job_id, Job{.id = request.job_id, .sequence = ++job_count_});
   if (!is_new) return;
   Job& job = entry->second;
@@ -50,18 +61,22 @@ void StepQueue::add_job(JobRequest request, size_t encoded_size, TimePoint arriv
       add_proof(job, job.leaf_indexes[index], std::move(merge->children[index]));
     }
   } else {
-    job.height = std::get<SegmentWitness>(request.input).descriptor.height;
-    job.add_subtree({}, request.segment_count, request.merge_arity);
-    add_step(job, request.segment_count == 1 ? StepKind::segment : StepKind::split, 0, std::move(request.input));
+    const auto& witness = std::get<SegmentWitness>(request.input);
+    job.height = witness.descriptor.height;
+    if (segment_sizes.empty()) segment_sizes = divide_evenly(witness.transactions.size(), request.segment_count);
+    job.add_subtree({}, segment_sizes.size(), request.merge_arity);
+    const StepKind kind = segment_sizes.size() == 1 ? StepKind::segment : StepKind::split;
+    add_step(job, kind, 0, std::move(request.input), std::move(segment_sizes));
   }
   job.size = encoded_size + job.nodes.size() * (sizeof(Step) + sizeof(Proof));
   size_ += job.size;
 }
 
-void StepQueue::add_step(const Job& job, StepKind kind, size_t node_index, JobInput input) {
+void StepQueue::add_step(const Job& job, StepKind kind, size_t node_index, JobInput input,
+                         std::vector<uint32_t> segment_sizes) {
   steps_.emplace(StepKey(kind, job.height, job.sequence, node_index),
-                 Step{kind, job.id, job.sequence, node_index, std::move(input),
-                      static_cast<uint32_t>(job.leaf_indexes.size()), job.arrival_time, job.is_merge});
+                 Step{kind, job.id, job.sequence, node_index, std::move(input), std::move(segment_sizes),
+                      job.arrival_time, job.is_merge});
 }
 
 void StepQueue::add_proof(Job& job, size_t node_index, Proof proof) {
@@ -94,6 +109,16 @@ std::vector<uint64_t> StepQueue::list_unstarted_jobs() const {
     if (!job.is_started) job_ids.push_back(job_id);
   }
   return job_ids;
+}
+
+void StepQueue::add_load(ProverLoad& load, const ProofProfile& profile) const {
+  for (const auto& [key, step] : steps_) load.waiting_steps.push_back(compute_step_cost(step, profile));
+  for (const auto& [job_id, job] : jobs_) {
+    for (const TreeNode& node : job.nodes) {
+      if (node.proven_child_count < node.children.size())
+        load.future_merges.push_back(compute_merged_child_cost(profile) * std::ssize(node.children));
+    }
+  }
 }
 
 Step StepQueue::take_next_step() {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "prover/messages.hpp"
+#include "prover/segment_planner.hpp"
 
 namespace proofledger {
 
@@ -18,7 +19,8 @@ struct Step {
   /// The node of the job's merge tree that the step proves.
   size_t node_index = 0;
   JobInput input;
-  uint32_t segment_count = 1;
+  /// Only for a split.
+  std::vector<uint32_t> segment_sizes;
   /// Of the job.
   TimePoint arrival_time;
   bool is_merge_job = false;
@@ -27,14 +29,19 @@ struct Step {
 /// A split returns witnesses, and the other steps a proof.
 using StepOutput = std::variant<Proof, std::vector<SegmentWitness>>;
 
+/// Returns the CPU time of `step` under `profile`; zero for a split.
+Duration compute_step_cost(const Step& step, const ProofProfile& profile);
+
 /// Checks the limits of proof/job_size.hpp, which no honest producer exceeds.
 Status validate_job_size(const JobRequest& request, const ProofProfile& profile);
 
 /// The jobs of one producer, as steps. Each merge becomes ready as soon as its own children are proven.
 class StepQueue {
  public:
-  /// `request` has passed validate_job_size(). It is ignored if a job with its id is in progress.
-  void add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time);
+  /// `request` has passed validate_job_size(). It is ignored if a job with its id is in progress. Unless they are
+  /// empty, `segment_sizes` replace its even division into segments.
+  void add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time,
+               std::vector<uint32_t> segment_sizes = {});
   void cancel_job(uint64_t job_id);
   void cancel_all_jobs();
   std::vector<uint64_t> list_unstarted_jobs() const;
@@ -45,6 +52,8 @@ class StepQueue {
   /// Returns the result of the job if `step` ends it. The step of a cancelled job has no effect.
   std::optional<JobResult> finish_step(const Step& step, Result<StepOutput> output);
 
+  /// Appends the costs of the waiting steps and the future merges to `load`.
+  void add_load(ProverLoad& load, const ProofProfile& profile) const;
   size_t count_waiting_steps() const { return steps_.size(); }
   /// Returns the bytes of all unfinished jobs.
   size_t get_size() const { return size_; }
@@ -74,7 +83,8 @@ class StepQueue {
   /// Kind, height, job sequence and node index.
   using StepKey = std::tuple<StepKind, Height, uint64_t, size_t>;
 
-  void add_step(const Job& job, StepKind kind, size_t node_index, JobInput input);
+  void add_step(const Job& job, StepKind kind, size_t node_index, JobInput input,
+                std::vector<uint32_t> segment_sizes = {});
   void add_proof(Job& job, size_t node_index, Proof proof);
 
   std::map<uint64_t, Job> jobs_;

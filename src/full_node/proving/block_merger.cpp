@@ -1,6 +1,13 @@
 #include "proving/block_merger.hpp"
 
 namespace proofledger {
+namespace {
+
+constexpr Duration early_child_cost_min = 1ms;
+/// While only this many ranges are missing, runs shorter than the arity are merged too.
+constexpr size_t last_range_count = 2;
+
+}  // namespace
 
 void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof*>& pieces) {
   const BlockHeader* parent = context_.pipeline.find_header(key.height - 1);
@@ -9,14 +16,16 @@ void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof
     context_.proofs.remove_contradicting_proofs(key, boundary);
     return context_.holder.request_update();
   }
-  const TaskId task = tasks_[key] = context_.provers.create_task();
-  std::vector<Proof> proofs;
-  for (const Proof* piece : pieces) {
-    if (!proofs.empty() && piece->statement.begin != proofs.back().statement.end) {
-      return resolve_conflict(key, piece->statement.begin.transaction_index);
-    }
-    proofs.push_back(*piece);
+  for (size_t index = 1; index < pieces.size(); ++index) {
+    const Checkpoint& begin = pieces[index]->statement.begin;
+    if (begin != pieces[index - 1]->statement.end) return resolve_conflict(key, begin.transaction_index);
   }
+  std::vector<Proof> proofs;
+  for (const Proof* child : apply_early_merges(key, pieces)) {
+    if (child == nullptr) return;
+    proofs.push_back(*child);
+  }
+  const TaskId task = tasks_[key] = context_.provers.create_task();
   context_.provers.merge_proofs(task, std::move(proofs),
                                 [this, key, start_time = context_.holder.get_time()](Result<Proof> proof) {
                                   context_.record_step("block_merge", start_time);
@@ -27,7 +36,66 @@ void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof
                                 });
 }
 
+void BlockMerger::merge_early(const BlockKey& key, const std::vector<const Proof*>& pieces, size_t missing_count) {
+  const size_t arity = context_.costs.get_merge_arity();
+  // One cheap merge of all ranges takes less than the round trip of an early one.
+  if (pieces.size() + missing_count <= arity || context_.costs.get_merged_child_cost() < early_child_cost_min) return;
+  const size_t child_count_min = missing_count <= last_range_count ? 2 : arity;
+  std::vector<std::vector<const Proof*>> runs(1);
+  for (const Proof* child : apply_early_merges(key, pieces)) {
+    const std::vector<const Proof*>& run = runs.back();
+    if (child == nullptr || run.size() == arity ||
+        (!run.empty() && run.back()->statement.end != child->statement.begin))
+      runs.emplace_back();
+    if (child != nullptr) runs.back().push_back(child);
+  }
+  // Starting a merge invalidates the pointers.
+  std::vector<std::vector<Proof>> merges;
+  for (const std::vector<const Proof*>& run : runs) {
+    if (run.size() < child_count_min) continue;
+    merges.emplace_back();
+    for (const Proof* child : run) merges.back().push_back(*child);
+  }
+  for (std::vector<Proof>& children : merges) start_early_merge(key, std::move(children));
+}
+
+std::vector<const Proof*> BlockMerger::apply_early_merges(const BlockKey& key,
+                                                          const std::vector<const Proof*>& pieces) const {
+  const auto found = early_merges_.find(key);
+  if (found == early_merges_.end()) return pieces;
+  std::vector<const Proof*> children;
+  for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
+    const auto first = piece;
+    children.push_back(*first);
+    for (const EarlyMerge& merge : found->second) {
+      if (merge.begin != (*first)->statement.begin) continue;
+      const auto last =
+          std::find_if(piece, pieces.end(), [&](const Proof* other) { return other->statement.end == merge.end; });
+      if (last == pieces.end()) continue;
+      piece = last;
+      children.back() = merge.proof ? &*merge.proof : nullptr;
+    }
+  }
+  return children;
+}
+
+void BlockMerger::start_early_merge(const BlockKey& key, std::vector<Proof> children) {
+  const TaskId task = context_.provers.create_task();
+  early_merges_[key].push_back({children.front().statement.begin, children.back().statement.end, task});
+  context_.provers.merge_proofs(task, std::move(children), [this, key, task](Result<Proof> proof) {
+    std::vector<EarlyMerge>& merges = early_merges_.at(key);
+    const auto merge = std::ranges::find(merges, task, &EarlyMerge::task);
+    if (proof) {
+      merge->proof = std::move(*proof);
+      context_.holder.request_update();
+    } else {
+      merges.erase(merge);
+    }
+  });
+}
+
 void BlockMerger::resolve_conflict(const BlockKey& key, uint32_t transaction_index) {
+  tasks_[key] = context_.provers.create_task();
   context_.pipeline.compute_checkpoint(key.height, transaction_index, [this, key](const Checkpoint& checkpoint) {
     tasks_.erase(key);
     context_.proofs.remove_contradicting_proofs(key, checkpoint);
@@ -36,8 +104,16 @@ void BlockMerger::resolve_conflict(const BlockKey& key, uint32_t transaction_ind
 }
 
 void BlockMerger::update(Height proven_height) {
+  const auto is_needed = [&](const BlockKey& key) {
+    return key.height > proven_height && context_.pipeline.find_block(key) != nullptr;
+  };
+  std::erase_if(early_merges_, [&](const auto& entry) {
+    if (is_needed(entry.first)) return false;
+    for (const EarlyMerge& merge : entry.second) context_.provers.cancel_task(merge.task);
+    return true;
+  });
   std::erase_if(tasks_, [&](const auto& entry) {
-    if (entry.first.height > proven_height && context_.pipeline.find_block(entry.first) != nullptr) return false;
+    if (is_needed(entry.first)) return false;
     context_.provers.cancel_task(entry.second);
     return true;
   });

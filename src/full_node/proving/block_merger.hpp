@@ -12,14 +12,29 @@ class BlockMerger {
 
   /// `pieces` cover the executed block in order. Does nothing while an earlier call for the block is in progress.
   void merge_block(const BlockKey& key, const std::vector<const Proof*>& pieces);
+  /// Starts to merge adjacent `pieces` of a block that still waits for `missing_count` ranges, so that few merges
+  /// follow the last range.
+  void merge_early(const BlockKey& key, const std::vector<const Proof*>& pieces, size_t missing_count);
   /// Cancels the merges of blocks that were dropped, or are proven up to `proven_height`.
   void update(Height proven_height);
 
  private:
+  struct EarlyMerge {
+    Checkpoint begin;
+    Checkpoint end;
+    TaskId task = 0;
+    /// Nothing while the task runs.
+    std::optional<Proof> proof;
+  };
+
+  /// Replaces runs of `pieces` by their longest early merges; by null if those are running.
+  std::vector<const Proof*> apply_early_merges(const BlockKey& key, const std::vector<const Proof*>& pieces) const;
+  void start_early_merge(const BlockKey& key, std::vector<Proof> children);
   void resolve_conflict(const BlockKey& key, uint32_t transaction_index);
 
   const ProvingContext& context_;
   std::map<BlockKey, TaskId> tasks_;
+  std::map<BlockKey, std::vector<EarlyMerge>> early_merges_;
 };
 
 }  // namespace proofledger

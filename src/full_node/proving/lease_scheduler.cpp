@@ -57,14 +57,14 @@ void LeaseScheduler::update(Height proven_height) {
 bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vector<Lease>& leases) {
   const BlockKey key = block.get_key();
   std::vector<const Proof*> pieces;
-  bool is_proven = true;
+  size_t missing_count = 0;
   for (uint32_t index = 0; index < get_full_range(block).end;) {
     if (const auto piece = context_.proofs.find_piece(block, index)) {
       pieces.push_back(piece->proof);
       index = piece->range.end;
       continue;
     }
-    is_proven = false;
+    ++missing_count;
     uint32_t gap_end = context_.proofs.find_next_begin(block, index);
     std::optional<ProofRange> leased_range;
     for (const auto& record : table_.get_records(key)) {
@@ -84,7 +84,11 @@ bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vec
     lease_duration_ = table_.estimate_lease(leases.back()).duration;
     index = leases.back().range.end;
   }
-  if (!is_proven) return true;
+  if (missing_count > 0) {
+    // With a backlog, the CPU time of further merges costs more than their latency.
+    if (!has_backlog_) merger_.merge_early(key, pieces, missing_count);
+    return true;
+  }
   if (const auto entry = grant_times_.extract(key.height)) context_.record_step("block_leases", entry.mapped());
   if (pieces.size() > 1) merger_.merge_block(key, pieces);
   return true;
@@ -162,6 +166,16 @@ Lease LeaseScheduler::copy_lease(Height height, const ProofRange& range, const C
   return lease;
 }
 
+uint64_t LeaseScheduler::get_block_weight(Height height) const {
+  return std::max<uint64_t>(get_full_range(context_.get_block(height)).end,
+                            context_.pipeline.get_block(height).ordered->weight);
+}
+
+bool LeaseScheduler::is_small_block(Height height, uint32_t thread_count) const {
+  return 2 * get_block_weight(height) <=
+         uint64_t{context_.costs.count_slots(thread_count)} * context_.costs.get_segment_size();
+}
+
 Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const {
   const CostModel& costs = context_.costs;
   const WorkerTracker& lessees = table_.get_lessees();
@@ -177,10 +191,8 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
     return Lease{range, candidate.producer_index, segment_size, /*is_probe=*/false,
                  context_.get_extra_weight(height, range)};
   };
-  // For a small block, more lessees would save less than their round trip and the merge of their proofs.
-  const uint64_t block_size =
-      std::max<uint64_t>(get_full_range(block).end, context_.pipeline.get_block(height).ordered->weight);
-  if (2 * block_size <= segment_count * costs.get_segment_size()) {
+  const uint64_t block_size = get_block_weight(height);
+  if (is_small_block(height, candidate.thread_count)) {
     return make_lease(costs.select_segment_size(block_size, candidate.thread_count));
   }
   const ThreadGroup group{candidate.delay, candidate.thread_count, pace};
@@ -218,6 +230,9 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
       candidates.push_back({index, status.prover_thread_count,
                             lessees.estimate_start_delay(index, lease_duration_) +
                                 holder.peers.get_excess_delay(index) + estimate_catch_up_time(index, height)});
+      // The lessee may be stalled now. Avoiding it costs no capacity if the block needs only one.
+      if (is_small_block(height, status.prover_thread_count))
+        candidates.back().delay += lessees.get_overdue_time(index);
     }
   }
   return candidates;

@@ -39,8 +39,11 @@ class LeaseScheduler {
   bool is_lessee_lagging(Height height, const LeaseTable::Record& record) const;
   /// Repeats the leases of `range` if all their lessees are late or lagging.
   void repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest, std::vector<Lease>& leases);
-  /// Returns a lease of the first transactions of `gap`, with at most one segment for each of the candidate's threads.
   Lease copy_lease(Height height, const ProofRange& range, const Candidate& candidate) const;
+  uint64_t get_block_weight(Height height) const;
+  /// Returns true if a second lessee would save less than its round trip and the merge of its proof.
+  bool is_small_block(Height height, uint32_t thread_count) const;
+  /// Returns a lease of the first transactions of `gap`, with at most one segment for each of the candidate's threads.
   Lease create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const;
   /// Adds a copy of the last of `leases` for each producer whose probe is due.
   void add_probes(const BlockKey& block, std::vector<Lease>& leases);

@@ -121,7 +121,7 @@ void WorkerTracker::record_result(Worker& worker, const Assignment& assignment) 
     worker.is_late = false;
     worker.change_time = now;
     worker.slowdown = assignment.compute_slowdown(now);
-    worker.delay_seconds = median_delay_seconds_;
+    if (worker.slowdown <= noise_ratio * median_slowdown_) worker.delay_seconds = median_delay_seconds_;
     worker.deviation_seconds = 0;
   }
   worker.current_slowdown = worker.slowdown;
@@ -234,6 +234,14 @@ bool WorkerTracker::should_repeat(AssignmentId id, std::optional<uint32_t> targe
 
 Duration WorkerTracker::estimate_queue_time(uint32_t worker_index) const {
   return std::max(workers_[worker_index].busy_until - scheduler_.get_time(), Duration());
+}
+
+Duration WorkerTracker::get_overdue_time(uint32_t worker_index) const {
+  const Worker& worker = workers_[worker_index];
+  if (worker.assignments.empty()) return {};
+  const double seconds =
+      worker.assignments.begin()->second.compute_delay_seconds(tick_time_) - worker.current_delay_seconds;
+  return Seconds(seconds) > overhead_duration ? std::chrono::round<Duration>(Seconds(seconds)) : Duration();
 }
 
 Duration WorkerTracker::estimate_delay(uint32_t worker_index, Duration duration) const {

@@ -58,6 +58,8 @@ class WorkerTracker {
   Duration get_timeout(Duration expected_duration) const;
   /// Returns how long new work would wait for the worker's threads.
   Duration estimate_queue_time(uint32_t worker_index) const;
+  /// Returns by how much the oldest assignment exceeds the delay that estimate_start_delay() assumes.
+  Duration get_overdue_time(uint32_t worker_index) const;
   /// Returns what the worker adds to work of `duration`.
   Duration estimate_delay(uint32_t worker_index, Duration duration) const;
   /// Returns by how much its delay exceeds the median, unless that is negligible for work of `duration`.

@@ -13,6 +13,7 @@
 #include "ledger/partial_ids.hpp"
 #include "ledger/partial_tree.hpp"
 #include "ledger/reservation_rules.hpp"
+#include "ledger/segment_split.hpp"
 #include "ledger/state_hash.hpp"
 #include "ledger/unprovable_transactions.hpp"
 
@@ -402,6 +403,20 @@ size_t estimate_witness_size(const SegmentWitness& witness) {
 
 Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, const SegmentWitness& witness,
                                                   uint32_t segment_count) {
+  return split_witness_by_sizes(chain, witness, divide_evenly(witness.transactions.size(), segment_count));
+}
+
+std::vector<uint32_t> divide_evenly(size_t transaction_count, uint32_t segment_count) {
+  const auto get_boundary = [&](size_t index) {
+    return static_cast<uint32_t>(index * transaction_count / segment_count);
+  };
+  std::vector<uint32_t> sizes(segment_count);
+  for (size_t index = 0; index < segment_count; ++index) sizes[index] = get_boundary(index + 1) - get_boundary(index);
+  return sizes;
+}
+
+Result<std::vector<SegmentWitness>> split_witness_by_sizes(const ChainContext& chain, const SegmentWitness& witness,
+                                                           std::span<const uint32_t> segment_sizes) {
   Result<PartialIds> ids = check_witness(chain, witness);
   PROOFLEDGER_RETURN_IF_ERROR(ids);
   PartialState state(witness, std::move(*ids));
@@ -410,12 +425,10 @@ Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, con
   PROOFLEDGER_RETURN_IF_ERROR(tree);
 
   BlockProgress progress{witness.data_frontier, witness.outcome_frontier, Hash(), witness.next_membership_hash};
-  const auto get_boundary = [&](int64_t index) {
-    return witness.transactions.begin() + index * std::ssize(witness.transactions) / segment_count;
-  };
+  auto begin = witness.transactions.begin();
   std::vector<SegmentWitness> segments;
-  for (uint32_t index = 0; index < segment_count; ++index) {
-    if (index > 0) {
+  for (const uint32_t size : segment_sizes) {
+    if (!segments.empty()) {
       PROOFLEDGER_RETURN_IF_ERROR(execute_segment(chain, segments.back(), state, progress));
       state.update_tree(segments.back(), *tree);
     }
@@ -424,7 +437,8 @@ Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, con
                         .data_frontier = progress.data_frontier,
                         .outcome_frontier = progress.outcome_frontier,
                         .next_membership_hash = progress.next_membership_hash,
-                        .transactions = {get_boundary(index), get_boundary(index + 1)}});
+                        .transactions = {begin, begin + size}});
+    begin += size;
     state.export_accounts(*tree, segments.back());
   }
   return segments;
