@@ -7,7 +7,6 @@ from pathlib import Path
 
 from harness import (DEFAULT_BALANCE, ClusterTestCase, Command, flip_bit, format_payment_path, run_command,
                      send_http_request, wait_until)
-from known_failure import expect_known_failure
 
 PAID_BALANCE = str(DEFAULT_BALANCE - 100)
 
@@ -158,12 +157,15 @@ class DirectoryExportTest(ClusterTestCase):
         directory, height = self.start_and_stop_after_payments()
         path = max(directory.glob("headers/*/*.headers"))
         flip_bit(path, len(path.read_bytes().rstrip(b"\0")) // 2)
-        command = self.cluster.start_command("export", "balances", data_directory=directory)
+        error = self.cluster.start_command("export", "balances", data_directory=directory).wait_for_result()["error"]
+        self.assertEqual(error["code"], "corrupt")
+        intact_height = int(error["message"].rpartition("--min-height ")[2])
+        self.assertLess(intact_height, height)
+
+        command = self.cluster.start_command("export", "balances", data_directory=directory, min_height=intact_height)
         output, warnings = command.process.communicate()
-        # Every export warns that its state may be old.
-        is_reported = command.process.returncode == 1 or len(warnings.splitlines()) > 1
-        with expect_known_failure("the export takes a corrupt header for the end of the chain"):
-            self.assertTrue(is_reported or json.loads(output)["finalized_height"] >= height, warnings)
+        self.assertEqual(json.loads(output)["finalized_height"], intact_height)
+        self.assertIn(f"after height {intact_height} is corrupt or missing", warnings)
 
     def test_snapshot_with_a_corrupt_page_is_skipped(self):
         directory, _ = self.start_and_stop_after_payments(set="producer.snapshot_interval_transactions=500")
@@ -172,5 +174,4 @@ class DirectoryExportTest(ClusterTestCase):
             for offset in range(256, path.stat().st_size, 256):
                 flip_bit(path, offset)
         export = self.cluster.start_command("export", "balances", data_directory=directory).wait_for_result()
-        with expect_known_failure("the export fails on a corrupt page, although the blocks give the state"):
-            self.assertEqual(export, expected)
+        self.assertEqual(export, expected)

@@ -1,8 +1,10 @@
 #include "audit/directory_replay.hpp"
 
 #include "history/snapshot.hpp"
+#include "ids/id_page.hpp"
 #include "membership/handover_store.hpp"
 #include "membership/messages.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
@@ -29,6 +31,9 @@ Status DirectoryReplay::open_stores() {
        batch = (*handovers)->read_handovers(batch.back().delta.epoch + 1, handover_batch_size_max)) {
     PROOFLEDGER_RETURN_IF_ERROR(epochs_.add_handovers(batch));
   }
+  // The copy is written after the headers. In an intact backup of a running node, other records can be ahead of them.
+  const std::optional<FinalityCopy> finality_copy = read_finality_copy(file_system_, directory);
+  final_height_ = finality_copy ? finality_copy->height : scan_node_finality(file_system_, directory).height;
   auto header_store = HeaderStore::open(file_system_, directory / "headers", genesis);
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
   header_store_ = std::move(*header_store);
@@ -64,19 +69,6 @@ Result<Replay> DirectoryReplay::load_snapshot(Height height) {
                                 .checkpoints = {make_pinned_checkpoint(**chain)}});
 }
 
-Result<Replay> DirectoryReplay::load_newest_state() {
-  const std::filesystem::path directory = options_.data_directory / "snapshots";
-  file_system_.create_directories(directory);
-  for (const Height height : list_snapshots(file_system_, directory)) {
-    Result<Replay> replay = load_snapshot(height);
-    if (replay) return replay;
-    options_.print_warning(fmt::format("skipping the snapshot of height {}: {}", height, replay.error().message));
-  }
-  return options_.find_genesis_accounts().and_then([&](const std::filesystem::path& path) {
-    return Replay::create(*options_.genesis, file_system_, path, directory);
-  });
-}
-
 Height DirectoryReplay::find_last_stored_height(Height snapshot_height) const {
   Height height = snapshot_height + 1;
   const auto is_stored = [&](const BlockHeader& header) {
@@ -89,15 +81,35 @@ Height DirectoryReplay::find_last_stored_height(Height snapshot_height) const {
   return height - 1;
 }
 
+Result<Replay> DirectoryReplay::replay_later_blocks(Replay replay) {
+  PROOFLEDGER_RETURN_IF_ERROR(replay.run(*this, {.last_height = find_last_stored_height(replay.get_header().height),
+                                                 .verifies_signatures = false,
+                                                 .id_flush_transaction_count = UINT64_MAX}));
+  PROOFLEDGER_RETURN_IF_ERROR(replay.verify_supply());
+  return replay;
+}
+
 Result<Replay> DirectoryReplay::replay_blocks() {
   PROOFLEDGER_RETURN_IF_ERROR(open_stores());
-  Result<Replay> replay = load_newest_state();
-  PROOFLEDGER_RETURN_IF_ERROR(replay);
-  PROOFLEDGER_RETURN_IF_ERROR(replay->run(*this, {.last_height = find_last_stored_height(replay->get_header().height),
-                                                  .verifies_signatures = false,
-                                                  .id_flush_transaction_count = UINT64_MAX}));
-  PROOFLEDGER_RETURN_IF_ERROR(replay->verify_supply());
-  return replay;
+  const std::filesystem::path directory = options_.data_directory / "snapshots";
+  file_system_.create_directories(directory);
+  for (const Height height : list_snapshots(file_system_, directory)) {
+    std::string reason;
+    // Pages of ids are read on demand, so only the replay shows whether it needs a corrupt one.
+    try {
+      Result<Replay> replay = load_snapshot(height);
+      if (replay) return replay_later_blocks(std::move(*replay));
+      reason = replay.error().message;
+    } catch (const IdPageError& error) {
+      reason = error.what();
+    }
+    options_.print_warning(fmt::format("skipping the snapshot of height {}: {}", height, reason));
+  }
+  return options_.find_genesis_accounts()
+      .and_then([&](const std::filesystem::path& path) {
+        return Replay::create(*options_.genesis, file_system_, path, directory);
+      })
+      .and_then(std::bind_front(&DirectoryReplay::replay_later_blocks, this));
 }
 
 }  // namespace proofledger

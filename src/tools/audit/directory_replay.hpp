@@ -27,6 +27,9 @@ class DirectoryReplay final : private BlockSource {
   Result<Replay> replay_blocks();
   /// Requires a successful replay_blocks(). A node can have headers without their blocks.
   Height get_last_header_height() const { return header_store_->get_last_header().height; }
+  /// Requires a successful replay_blocks(). Returns the height that the node had recorded as final. It
+  /// exceeds get_last_header_height() if a later header or certificate is corrupt or missing.
+  Height get_final_height() const { return final_height_; }
 
  private:
   Result<std::vector<BlockHeader>> fetch_final_headers(Height first_height) override;
@@ -35,7 +38,7 @@ class DirectoryReplay final : private BlockSource {
 
   Status open_stores();
   Result<Replay> load_snapshot(Height height);
-  Result<Replay> load_newest_state();
+  Result<Replay> replay_later_blocks(Replay replay);
   Height find_last_stored_height(Height snapshot_height) const;
 
   const Options options_;
@@ -43,6 +46,7 @@ class DirectoryReplay final : private BlockSource {
   EpochHistory epochs_;
   std::unique_ptr<HeaderStore> header_store_;
   std::unique_ptr<BlockStore> block_store_;
+  Height final_height_ = 0;
 };
 
 }  // namespace proofledger

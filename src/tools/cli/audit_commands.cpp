@@ -251,6 +251,16 @@ Result<CommandOutput> run_directory_export(const AuditOptions& options, bool pri
     return make_error("not_found", "{} has the final blocks up to height {}, expected --min-height {}",
                       options.data_directory, height, options.connection.read_height_min);
   }
+  if (directory.get_last_header_height() < directory.get_final_height()) {
+    const std::string problem =
+        fmt::format("height {} is final, but a header or certificate after height {} is corrupt or missing",
+                    directory.get_final_height(), directory.get_last_header_height());
+    if (options.connection.read_height_min == 0) {
+      return make_error("corrupt", "{}; use another node's directory, or accept an older state with --min-height {}",
+                        problem, std::max<Height>(height, 1));
+    }
+    print_progress("warning: " + problem);
+  }
   if (height < directory.get_last_header_height()) {
     print_progress(fmt::format("warning: height {} is final, but the directory lacks block {}",
                                directory.get_last_header_height(), height + 1));
