@@ -4,15 +4,14 @@ import contextlib
 import shutil
 import signal
 
-from harness import format_payment_path, is_process_running, poll_until, send_http_request, wait_until
-from known_failure import expect_known_failure
+from harness import format_payment_path, is_process_running, send_http_request, wait_until
 from restore_case import RestoreTestCase
 
 LOST_REPLICA = "replica-0"
 CURRENT_REPLICA = "replica-1"
 
 
-class ConflictingReplicasTest(RestoreTestCase):
+class ConflictingReplicasTestCase(RestoreTestCase):
     def setUp(self):
         self.cluster = self.workspace.start_cluster(replicas=2, validators=4, provers=1)
         self.assert_payment_applies(self.cluster)
@@ -57,55 +56,59 @@ class ConflictingReplicasTest(RestoreTestCase):
     def list_holder_names(self):
         return [node["name"] for node in self.cluster.list_nodes("producer")]
 
-    def survey_until_import(self, names):
-        cluster = self.cluster
+    def create_draft(self, name):
+        self.get_path("draft.json").unlink(missing_ok=True)
+        self.cluster.start_command("recovery", "draft", self.get_path("draft.json"), survey_seconds=1,
+                                   key_file=self.cluster.directory / "governance.key",
+                                   status_urls=self.cluster.get_node(name)["url"]).wait_for_result()
 
+    def survey_until_import(self, names):
         def have_imported():
-            self.get_path("draft.json").unlink(missing_ok=True)
-            cluster.start_command("recovery", "draft", self.get_path("draft.json"), survey_seconds=1,
-                                  key_file=cluster.directory / "governance.key",
-                                  status_urls=cluster.get_node(names[0])["url"]).wait_for_result()
-            return all(cluster.fetch_node_status(name)["finalized_height"] > self.backup_height for name in names)
+            self.create_draft(names[0])
+            return all(self.cluster.fetch_node_status(name)["finalized_height"] > self.backup_height for name in names)
 
         wait_until(f"{names} have imported a block", have_imported)
 
-    def attempt_recovery(self, **options):
-        return self.cluster.start_command("cluster", "recover", accept="witnesses_missing", **options).wait_for_result()
+    def assert_recovery_names_conflict(self, name, **options):
+        """Asserts that the recovery is refused, with the last header of the replica `name` as the one given up."""
+        height = self.cluster.fetch_node_status(name)["stored_header_height"]
+        header = send_http_request(f"{self.cluster.get_node(name)['url']}/v1/blocks/{height}?allow_stale=true")[1]
+        result = self.cluster.start_command("cluster", "recover", accept="witnesses_missing", survey_seconds=8,
+                                            **options).wait_for_result()
+        self.assertFalse(result["ok"])
+        self.assertIn("replica_conflict", str(result))
+        self.assertIn(f"gives up the chain to header {header['header_hash']} at height {height}", str(result))
 
-    def test_lost_chain_with_a_later_epoch_does_not_silently_replace_the_current_one(self):
-        cluster, change_file = self.cluster, self.get_path("change.json")
-        cluster.run_command("membership", "draft", change_file, stake=[f"validator-{index}=2" for index in range(4)])
-        cluster.run_command("membership", "sign", change_file, key_file=cluster.directory / "governance.key")
-        cluster.run_command("membership", "submit", change_file, "--from", 5)
-        # --status-urls compares only epochs and heights, so the lost chain must also be the longer one.
-        cluster.run_command("bench", rate=100, seconds=3)
-        payment_url = cluster.get_node("producer-0")["url"] + format_payment_path(self.create_conflicting_chains())
-        for name in self.list_holder_names():
-            cluster.restart_node(name)
-        # The order of the replicas' answers decides which chain a holder imports.
-        with self.pause_node(CURRENT_REPLICA):
-            self.survey_until_import(self.list_holder_names())
-        is_recovered = self.attempt_recovery(survey_seconds=10)["ok"]
-        if is_recovered:
-            cluster.wait_until_ready("producer-0")
-        result = send_http_request(payment_url)[1]["status"] if is_recovered else "refused"
-        with expect_known_failure("a recovery gives up a running replica's final blocks without a warning"):
-            self.assertIn(result, ["final", "refused"])
+    def assert_recovery_keeps_payment(self, payment):
+        self.cluster.run_command("cluster", "recover", accept="witnesses_missing,replica_conflict")
+        for node in self.cluster.list_nodes("producer"):
+            self.cluster.wait_until_ready(node["name"])
+            self.assertEqual(send_http_request(node["url"] + format_payment_path(payment))[1]["status"], "final")
+
+
+class ConflictingReplicasTest(ConflictingReplicasTestCase):
+    def test_holders_import_the_later_chain_and_the_recovery_names_the_other(self):
+        payment = self.create_conflicting_chains()
+        self.assert_recovery_names_conflict(LOST_REPLICA)
+        self.assert_recovery_keeps_payment(payment)
 
     def test_holders_that_reach_different_replicas_keep_running(self):
         cluster = self.cluster
-        self.create_conflicting_chains()
+        payment = self.create_conflicting_chains()
         first_name, *other_names = self.list_holder_names()
         with self.pause_node(CURRENT_REPLICA):
             cluster.restart_node(first_name)
-            self.survey_until_import([first_name])
+            for _ in range(2):
+                self.create_draft(first_name)
+            self.assertLessEqual(cluster.fetch_node_status(first_name)["last_header_height"], self.backup_height)
         cluster.kill_node(first_name)
         with self.pause_node(LOST_REPLICA):
             for name in other_names:
                 cluster.restart_node(name)
             self.survey_until_import(other_names)
         cluster.restart_node(first_name)
-        exited_names = poll_until(lambda: [node["name"] for node in cluster.list_nodes("producer")
-                                           if not is_process_running(node["pid"])], 10)
-        with expect_known_failure("holders import conflicting chains, and abort on each other's certificates"):
-            self.assertEqual(exited_names, [])
+        wait_until(f"{first_name} has the chain of the others",
+                   lambda: cluster.fetch_node_status(first_name)["last_header_height"] >= int(payment["height"]))
+        process_ids = [node["pid"] for node in cluster.list_nodes("producer")]
+        self.assert_recovery_keeps_payment(payment)
+        self.assertTrue(all(map(is_process_running, process_ids)))

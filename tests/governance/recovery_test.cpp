@@ -3,6 +3,7 @@
 #include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
 #include "governance/recovery_review.hpp"
+#include "governance/replica_selection.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -303,6 +304,51 @@ TEST_F(GenerationDraftTest, ForkWithoutTransactionsIsNoConflict) {
 TEST_F(GenerationDraftTest, HolderThatHasNotListedItsBlocksIsAWarning) {
   get_inventory(2).stored_blocks.is_complete = false;
   EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "blocks_unlisted"));
+}
+
+class ReplicaSelectionTest : public GenerationDraftTest {
+ protected:
+  ReplicaSelectionTest() {
+    for (uint32_t index = 0; index < 4; ++index) get_inventory(index).replicas = {.is_importing = true};
+  }
+
+  /// Returns the header hash of the chain, which `view` determines.
+  Hash report_chain(uint32_t holder_index, View view, Height height, bool is_conflicting = false) {
+    const Vote tip{.rank = {view, 1}, .justify_tip = {.height = height, .header_hash = make_test_hash(view)}};
+    get_inventory(holder_index).replicas.chains.push_back({tip, !is_conflicting, is_conflicting});
+    return tip.justify_tip.header_hash;
+  }
+
+  std::optional<Hash> select_tip(const std::vector<StoredTip>& tips = {}) const {
+    return select_import_tip(chain.get_context().membership, create_draft().value().reports, tips);
+  }
+};
+
+TEST_F(ReplicaSelectionTest, SelectsTheLatestViewThatNoHolderRulesOut) {
+  const Hash earlier_tip = report_chain(0, /*view=*/1, /*height=*/90);
+  const Hash later_tip = report_chain(1, /*view=*/7, /*height=*/30);
+  EXPECT_EQ(select_tip(), later_tip);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+  report_chain(2, /*view=*/7, /*height=*/30, /*is_conflicting=*/true);
+  EXPECT_EQ(select_tip(), earlier_tip);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "replica_conflict"));
+}
+
+TEST_F(ReplicaSelectionTest, WaitsForAReleaseQuorum) {
+  const Hash tip = report_chain(0, /*view=*/1, /*height=*/30);
+  get_inventory(1).replicas.awaits_tip = true;
+  EXPECT_EQ(select_tip(), tip);
+  states.erase(make_producer_id(2));
+  EXPECT_EQ(select_tip(), std::nullopt);
+}
+
+TEST_F(ReplicaSelectionTest, WaitsForEachReplicaThatTheDrafterKnows) {
+  const std::vector<StoredTip> tips{{.node_name = "replica-1", .is_replica = true, .header_height = 30}};
+  report_chain(0, /*view=*/1, /*height=*/90);
+  EXPECT_EQ(select_tip(tips), std::nullopt);
+  EXPECT_EQ(get_error_code(check_replicas_reported(create_draft().value().reports, tips)), "recovery_outdated");
+  const Hash later_tip = report_chain(3, /*view=*/7, /*height=*/30);
+  EXPECT_EQ(select_tip(tips), later_tip);
 }
 
 TEST_F(GenerationDraftTest, GenerationRetiresTheAccountsAboveTheFinalStateOfOverAThirdOfTheHolders) {

@@ -29,10 +29,34 @@ Compared by argument; only the last was built.
 
 A client's message has at most 1 MiB and a block up to 16, so an answer travels in chunks.
 
+## Conflicting replicas
+
+At first, each holder imported from the best replica that it had at that moment, and ignored a replica with another chain. With one replica that had
+missed an earlier lossy restore, `test_conflicting_replicas.py` showed two failures: holders imported different chains and one aborted, and a recovery
+gave up the current chain without a warning.
+
+| Option, by argument | Verdict |
+|---|---|
+| A holder imports nothing while its replicas conflict | Each holder may see only one of them |
+| Order all chains by view | Views restart in each epoch |
+| Holders agree on a chain in two durable phases | They would stay with a lost chain that one holder has accepted, and give up the current one |
+| **Holders report the replicas' certificates, and the next survey names one chain** | Chosen. The drafter already hears a quorum, and knows the replicas in `--status-urls`. |
+
+- The drafter names nothing until a release quorum has the certificates of its connected replicas, and every replica in `--status-urls` is among them.
+- It names the highest certificate that no holder rules out. Those are of the holders' epoch or end the one before, so epoch and rank order them.
+- Every connected replica ends as kept, as `blocks_unlisted`, or in the warning `replica_conflict`. An exhausted replica is asked again after another
+  one's blocks, because equal heights do not show equal chains.
+- A replica refuses a hand-over below its last certificate, as members do. Otherwise the holders gave it the lost chain's, and it gave that back after the
+  next restore.
+- The drafter does not verify the reported certificates. A lying holder can cause a warning, as it already could, but no holder imports without a proof.
+
 ## What remains
 
-A replica with a chain that an earlier recovery gave up can be imported if no restored disk knows that recovery. If a holder with the later chain then
-returns, the importing holders abort, as they would after a restore from a backup of the lost chain.
+- Holders adopt any valid hand-over without a survey. So a lost chain with a membership change wins against a current one without, and the operator
+  must follow `replica_conflict` and restore again.
+- A lost chain is imported if no restored disk knows its recovery, and no replica with the later chain is connected or listed. Holders that have it abort
+  if they meet holders with the later chain, as after a restore from a backup of the lost chain. That includes a minority that imported and was cut off
+  before the others had its certificates, if a later draft then finds the later chain.
 
 ## Pruned holders
 

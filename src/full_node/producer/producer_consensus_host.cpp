@@ -70,7 +70,7 @@ void ProducerNode::on_challenge_joined() {
 
 uint64_t ProducerNode::adopt_generation_start(const StartGeneration& operation) {
   sequencer_.get_generation_guard().adopt_start(operation);
-  if (sequencer_.get_generation_guard().is_pending()) replica_feed_.get_importer().set_enabled(false);
+  if (sequencer_.get_generation_guard().is_pending()) replica_feed_.get_importer().disable();
   return get_generation_number();
 }
 
@@ -88,7 +88,8 @@ HolderInventory ProducerNode::collect_inventory(Height final_height) {
           .are_openings_suspended = registry.are_openings_suspended(),
           .pending_start = sequencer_.get_generation_guard().find_pending_start(),
           .stored_blocks = block_scanner_.list_stored_blocks(final_height, account_count,
-                                                             replica_feed_.get_importer().is_complete())};
+                                                             replica_feed_.get_importer().is_complete()),
+          .replicas = replica_feed_.get_importer().collect_inventory()};
 }
 
 FinalBlockImporter::Host ProducerNode::make_import_host() {

@@ -47,7 +47,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   void on_recovery_adopted(const SignedRecovery& recovery) override { sequencer_.get_fence().adopt_recovery(recovery); }
   uint64_t adopt_generation_start(const StartGeneration& operation) override;
   uint64_t get_generation_number() const override { return sequencer_.get_generation_guard().get_durable_number(); }
-  void on_survey_received() override { replica_feed_.get_importer().set_enabled(true); }
+  void on_survey_received(const Survey& survey) override { replica_feed_.get_importer().handle_survey(survey); }
   HolderInventory collect_inventory(Height final_height) override;
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;

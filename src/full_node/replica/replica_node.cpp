@@ -1,6 +1,7 @@
 #include "replica/replica_node.hpp"
 
 #include "availability/answer_quorums.hpp"
+#include "membership/handover_conflict.hpp"
 #include "producer/state_loader.hpp"
 #include "sessions/nonce_state.hpp"
 
@@ -48,7 +49,12 @@ ReplicaNode::ReplicaNode(const Runtime& runtime, const ChainContext& chain, Repl
       epoch_tracker_({.runtime = runtime,
                       .store = *stores_.epochs,
                       .role = NodeRole::replica,
-                      .on_handovers = [this](std::span<const Handover>) { start_epoch(); }}),
+                      .on_handovers = [this](std::span<const Handover>) { start_epoch(); },
+                      .check_handover =
+                          [&store = *stores_.header_store](const Handover& handover) {
+                            const auto proof = store.read_finality_proof(store.get_last_header().height, 1);
+                            return proof ? check_handover_conflict(proof->certificate.vote, handover) : Status();
+                          }}),
       headers_({.context = context_,
                 .epochs = *stores_.epochs,
                 .store = *stores_.header_store,
@@ -173,6 +179,7 @@ NodeStatus ReplicaNode::get_status() const {
       std::ranges::count_if(live_indexes, [this](uint32_t index) { return chains_.shares_chain(index); });
   const Height height = pipeline_.get_finalized_height();
   status.numbers["stored_final_height"] = height;
+  status.numbers["stored_header_height"] = stores_.header_store->get_last_header().height;
   status.numbers["released_height"] = std::max(chains_.find_released_height().value_or(0), height);
   status.numbers["lag_blocks"] = status.numbers["released_height"] - height;
   status.numbers["rejected_proofs_total"] = headers_.get_rejected_count();

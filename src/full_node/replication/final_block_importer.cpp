@@ -22,6 +22,15 @@ bool FinalBlockImporter::is_current_chain(const Vote& tip) const {
   return RecoveryId{tip.epoch, tip.rank.view} > host_.get_recovery_id();
 }
 
+bool FinalBlockImporter::is_conflicting(const Source& source) const {
+  if (!source.tip) return false;
+  if (source.has_diverged) return true;
+  const BlockReference& tip = source.tip->justify_tip;
+  if (tip.height > recovery_.header_store.get_last_header().height) return !is_current_chain(*source.tip);
+  const Result<BlockHeader> own_header = recovery_.header_store.read_header(tip.height);
+  return !own_header || hash_header(*own_header) != tip.header_hash;
+}
+
 bool FinalBlockImporter::has_further_blocks(const Source& source) const {
   return source.tip && !source.is_exhausted && !source.has_failed &&
          source.tip->justify_tip.height > last_header_.height && is_current_chain(*source.tip);
@@ -29,15 +38,38 @@ bool FinalBlockImporter::has_further_blocks(const Source& source) const {
 
 bool FinalBlockImporter::is_complete() const {
   return !is_active() || std::ranges::all_of(std::views::values(sources_), [this](const Source& source) {
+    if (is_conflicting(source)) return true;
+    // The holder has its last header, and later ones too.
     if (source.tip && !is_current_chain(*source.tip)) return true;
-    if (source.has_failed || has_further_blocks(source) || (!source.tip && !source.is_exhausted)) return false;
+    if (source.has_failed || has_further_blocks(source) || source.needs_tip()) return false;
     return source.finalized_height <= std::max(source.stored_height, last_header_.height);
   });
 }
 
+ReplicaInventory FinalBlockImporter::collect_inventory() const {
+  if (!is_active()) return {};
+  ReplicaInventory inventory{.is_importing = true};
+  for (const Source& source : std::views::values(sources_)) {
+    inventory.awaits_tip |= source.needs_tip() && context_.get_time() < source.tip_deadline;
+    if (source.tip) inventory.chains.push_back({*source.tip, has_further_blocks(source), is_conflicting(source)});
+  }
+  return inventory;
+}
+
+void FinalBlockImporter::handle_survey(const Survey& survey) {
+  is_enabled_ = true;
+  import_tip_ = survey.import_tip;
+}
+
 void FinalBlockImporter::update() {
+  if (!is_active()) return;
+  for (auto& [index, source] : sources_) {
+    if (!source.needs_tip()) continue;
+    source.tip_deadline = std::min(source.tip_deadline, context_.get_time() + request_timeout);
+    send_request(index, source, /*requests_blocks=*/false);
+  }
   const Pipeline& pipeline = recovery_.pipeline;
-  if (!is_active() || !pipeline.has_state() || pipeline.is_replacing_state()) return;
+  if (!pipeline.has_state() || pipeline.is_replacing_state()) return;
   if (stored_proof_) {
     const auto& [proof, tip] = *stored_proof_;
     const bool is_appended = recovery_.header_store.get_last_header().height >= proof.headers.back().height;
@@ -48,22 +80,15 @@ void FinalBlockImporter::update() {
   if (const Height height = pipeline.get_finalized_height(); height >= last_header_.height) {
     last_header_ = *pipeline.find_header(height);
   }
-  // Replicas can have different chains, so the blocks come from the one with the highest certificate.
-  const auto get_rank = [this](uint32_t index) {
-    return std::pair(sources_[index].tip->epoch, sources_[index].tip->rank);
-  };
-  std::optional<uint32_t> selected_index;
-  bool awaits_tip = false;
+  for (Source& source : std::views::values(sources_)) {
+    // After another replica's blocks, it may have the next ones, or turn out to conflict.
+    if (source.tip && source.parent != last_header_) source.is_exhausted = false;
+  }
   for (auto& [index, source] : sources_) {
-    if (!source.tip && !source.is_exhausted && !source.has_failed) {
-      if (!source.tip_deadline) source.tip_deadline = context_.get_time() + request_timeout;
-      awaits_tip |= context_.get_time() < *source.tip_deadline;
-      send_request(index, source, /*requests_blocks=*/false);
-    } else if (has_further_blocks(source) && (!selected_index || get_rank(index) > get_rank(*selected_index))) {
-      selected_index = index;
+    if (has_further_blocks(source) && source.tip->justify_tip.header_hash == import_tip_) {
+      return send_request(index, source, /*requests_blocks=*/true);
     }
   }
-  if (selected_index && !awaits_tip) send_request(*selected_index, sources_[*selected_index], /*requests_blocks=*/true);
 }
 
 void FinalBlockImporter::send_request(uint32_t slot_index, Source& source, bool requests_blocks) {
@@ -119,10 +144,12 @@ Status FinalBlockImporter::store_blocks(const FinalBlocks& answer, const FinalBl
   const std::vector<BlockHeader>& headers = answer.proof.headers;
   if (request.first_header_height == 0 || headers.empty()) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_proof(answer.proof));
-  PROOFLEDGER_RETURN_IF_ERROR(verify_header_parent(parent, headers.front()));
   const Height own_height = std::max(recovery_.header_store.get_last_header().height, headers.front().height);
-  PROOFLEDGER_RETURN_IF_ERROR(
-      check_own_header(headers[std::min(own_height, headers.back().height) - headers.front().height]));
+  const Status continuity = verify_header_parent(parent, headers.front()).and_then([&] {
+    return check_own_header(headers[std::min(own_height, headers.back().height) - headers.front().height]);
+  });
+  delivery.has_diverged = !continuity;
+  PROOFLEDGER_RETURN_IF_ERROR(continuity);
   std::vector<OrderedBlockPtr> blocks;
   for (const BlockHeader& header : headers) {
     if (header.height < request.first_block_height || blocks.size() == answer.blocks.size()) continue;
@@ -170,6 +197,7 @@ void FinalBlockImporter::record_delivery(Source& source, Delivery delivery) {
   source.finalized_height = delivery.finalized_height;
   source.is_exhausted = delivery.is_exhausted;
   source.has_failed = !delivery.status;
+  source.has_diverged = delivery.has_diverged;
   source.retry_time = context_.get_time() + (source.tip ? 0ms : tip_retry_delay);
   if (!delivery.stored_keys.empty()) source.stored_height = delivery.stored_keys.back().height;
   spdlog::logger& logger = context_.runtime.logger;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "chain/halt_recovery.hpp"
 #include "recovery/recovery_context.hpp"
 #include "replication/messages.hpp"
 
@@ -11,7 +12,8 @@ namespace proofledger {
 ///
 /// A block is durable before consensus gets its header, so a replica that fails or withholds data leaves no final
 /// header without its block. A lost chain has valid certificates too, so the import runs only between a signed survey
-/// and the recovery, and only for a chain that no known recovery has replaced.
+/// and the recovery, and only for a chain that no known recovery has replaced. Holders can reach different replicas, so
+/// none selects a chain: each reports those that it sees, and imports the one that the latest survey names.
 class FinalBlockImporter {
  public:
   struct Host {
@@ -30,15 +32,18 @@ class FinalBlockImporter {
   /// `recovery.holder.peers` are the slots of the replicas.
   FinalBlockImporter(const RecoveryContext& recovery, Host host) : recovery_(recovery), host_(std::move(host)) {}
 
-  /// Call it with true for each survey, and with false for the start of a generation.
-  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  void handle_survey(const Survey& survey);
+  /// Call it for the start of a generation. It lasts until the next survey.
+  void disable() { is_enabled_ = false; }
   void add_replica(uint32_t slot_index) { sources_[slot_index] = {.link_number = ++link_count_}; }
   void remove_replica(uint32_t slot_index) { sources_.erase(slot_index); }
   Status handle_chunk(uint32_t slot_index, const FinalBlocksChunk& chunk);
   /// Call it periodically, and when the header store has grown.
   void update();
-  /// Returns false while a connected replica may have a final block that this holder has not stored.
+  /// Returns false while a connected replica may have a final block that this holder has neither stored nor
+  /// reports as conflicting.
   bool is_complete() const;
+  ReplicaInventory collect_inventory() const;
 
  private:
   struct Source {
@@ -46,21 +51,25 @@ class FinalBlockImporter {
     uint64_t link_number = 0;
     /// Of the replica's last certificate, once that is verified.
     std::optional<Vote> tip;
-    /// Until then, no blocks are requested from the others while `tip` is unknown.
-    std::optional<TimePoint> tip_deadline;
+    /// Until then, the inventory awaits `tip`. Set by the first request.
+    TimePoint tip_deadline = TimePoint::max();
     Height finalized_height = 0;
     /// The last block that it has delivered.
     Height stored_height = 0;
-    /// It has no further block.
+    /// It has no further block that continues `parent`.
     bool is_exhausted = false;
     /// It has sent invalid data, or another chain.
     bool has_failed = false;
+    /// It has sent certified headers that do not continue this holder's.
+    bool has_diverged = false;
     /// Its id is 0 unless an answer is awaited.
     FinalBlocksRequest request;
     /// The header before `request.first_header_height`.
     BlockHeader parent;
     TimePoint retry_time = TimePoint::min();
     Bytes answer;
+
+    bool needs_tip() const { return !tip && !is_exhausted && !has_failed; }
   };
   /// What a job has verified and stored.
   struct Delivery {
@@ -70,12 +79,15 @@ class FinalBlockImporter {
     FinalityProof proof;
     std::vector<BlockKey> stored_keys;
     bool is_exhausted = false;
+    bool has_diverged = false;
     Status status;
   };
 
   bool is_active() const { return is_enabled_ && !host_.knows_catch_up_height(); }
   /// Returns true if the chain to `tip` is the latest one that this holder knows of.
   bool is_current_chain(const Vote& tip) const;
+  /// Reads one header.
+  bool is_conflicting(const Source& source) const;
   bool has_further_blocks(const Source& source) const;
   void send_request(uint32_t slot_index, Source& source, bool requests_blocks);
   /// These four are blocking.
@@ -97,6 +109,8 @@ class FinalBlockImporter {
   BlockHeader last_header_;
   /// Continues last_header_, and its blocks are durable. Paired with the tip of its source.
   std::optional<std::pair<FinalityProof, Vote>> stored_proof_;
+  /// From the latest survey.
+  std::optional<Hash> import_tip_;
   uint64_t link_count_ = 0;
   uint64_t request_count_ = 0;
   bool is_enabled_ = false;

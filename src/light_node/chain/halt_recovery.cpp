@@ -24,6 +24,7 @@ bool is_oversized(const QuorumCertificate& certificate) {
 bool is_valid_inventory(const HolderInventory& inventory, NodeRole role) {
   if (role != NodeRole::producer) return encode(inventory) == encode(HolderInventory());
   return inventory.stored_blocks.blocks.size() <= stored_block_count_max &&
+         inventory.replicas.chains.size() <= replica_count_max &&
          !(inventory.finality_certificate && is_oversized(*inventory.finality_certificate));
 }
 
@@ -83,8 +84,9 @@ Status verify_signed_recovery(const ChainContext& chain, const SignedRecovery& s
   return validate_halt_recovery(chain, recovery);
 }
 
-SignedSurvey sign_survey(const ChainContext& chain, const SigningKey& key, uint64_t sequence, const Hash& nonce) {
-  const Survey survey{chain.membership.epoch, key.get_public_key(), sequence, nonce};
+SignedSurvey sign_survey(const ChainContext& chain, const SigningKey& key, uint64_t sequence, const Hash& nonce,
+                         const std::optional<Hash>& import_tip) {
+  const Survey survey{chain.membership.epoch, key.get_public_key(), sequence, nonce, import_tip};
   return {survey, key.sign(hash_survey(chain, survey).bytes)};
 }
 

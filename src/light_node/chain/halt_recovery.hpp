@@ -69,6 +69,8 @@ struct Survey {
   uint64_t sequence = 0;
   /// The reports sign it, which proves that they are newer than whatever it is the hash of.
   Hash nonce;
+  /// Restored holders import only the replica's chain that ends with this header hash, so all import the same one.
+  std::optional<Hash> import_tip;
 };
 
 struct SignedSurvey {
@@ -76,7 +78,8 @@ struct SignedSurvey {
   Signature signature;
 };
 
-SignedSurvey sign_survey(const ChainContext& chain, const SigningKey& key, uint64_t sequence, const Hash& nonce);
+SignedSurvey sign_survey(const ChainContext& chain, const SigningKey& key, uint64_t sequence, const Hash& nonce,
+                         const std::optional<Hash>& import_tip = std::nullopt);
 Status check_survey_signer(const ChainContext& chain, const PublicKey& signer);
 Status verify_survey(const ChainContext& chain, const SignedSurvey& signed_survey);
 
@@ -102,6 +105,25 @@ struct StoredBlockList {
   uint32_t account_count = 0;
 };
 
+/// The final chain of a replica, as a restored holder sees it.
+struct ReplicaChain {
+  /// Of the replica's last finality certificate, which the holder has verified.
+  Vote tip;
+  /// The holder would import further blocks of it, if a survey named it.
+  bool has_further_blocks = false;
+  /// The holder's own headers, hand-overs or recovery rule it out.
+  bool is_conflicting = false;
+};
+
+struct ReplicaInventory {
+  /// False once the holder has every released block, and from the start of a generation.
+  bool is_importing = false;
+  /// A connected replica has not sent its certificate yet, and its timeout has not expired.
+  bool awaits_tip = false;
+  /// At most replica_count_max.
+  std::vector<ReplicaChain> chains;
+};
+
 /// What a recovery needs from a holder to start a generation.
 struct HolderInventory {
   std::optional<QuorumCertificate> finality_certificate;
@@ -113,6 +135,7 @@ struct HolderInventory {
   /// Of a later generation. A holder that replays its blocks may not have reached it yet.
   std::optional<StartGeneration> pending_start;
   StoredBlockList stored_blocks;
+  ReplicaInventory replicas;
 };
 
 /// What a node knows of its epoch's consensus.

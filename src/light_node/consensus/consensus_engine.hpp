@@ -12,7 +12,7 @@ class ConsensusEngine : public Node {
   /// `recovery` is verified, and for this epoch. `is_named` says that its process_ids has this process.
   virtual void apply_recovery(const HaltRecovery& recovery, bool is_named) = 0;
   /// Precedes the get_consensus_state() that answers a verified survey.
-  virtual void on_survey_received() {}
+  virtual void on_survey_received(const Survey& /*survey*/) {}
   /// Returns true if no earlier process of this node has signed in an epoch after this engine's. `later_chain` is the
   /// context of one of those.
   virtual bool is_first_process_after_epoch(const ChainContext& /*later_chain*/) const { return false; }

@@ -1,22 +1,8 @@
 #include "consensus/epoch_switch.hpp"
 
+#include "membership/handover_conflict.hpp"
+
 namespace proofledger {
-namespace {
-
-// Every certificate above one that finalizes an epoch's last block commits that block. Another one shows that a halt
-// recovery has replaced the block, and adopting its hand-over would then abort every node of the running chain.
-Status check_no_conflict(const Vote& highest_vote, const Handover& handover) {
-  const Vote& vote = handover.finality.certificate.vote;
-  if (highest_vote.epoch != vote.epoch || highest_vote.rank <= vote.rank ||
-      get_block_key(get_commit_tip(highest_vote)) == get_block_key(vote.justify_tip)) {
-    return {};
-  }
-  return make_error("handover_invalid",
-                    "the hand-over at height {} conflicts with the certificate of the later view {}",
-                    vote.justify_tip.height, highest_vote.rank.view);
-}
-
-}  // namespace
 
 EpochSwitch::EpochSwitch(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
@@ -36,7 +22,7 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
                 .on_halt_message = std::bind_front(&EpochSwitch::handle_halt_message, this),
                 .check_handover =
                     [this](const Handover& handover) {
-                      return check_no_conflict(engine_->get_consensus_state().highest_certificate.vote, handover);
+                      return check_handover_conflict(engine_->get_consensus_state().highest_certificate.vote, handover);
                     }}) {
   for (Epoch epoch = 0; epoch < tracker_.get_chain()->membership.epoch;) {
     const std::vector<Handover> handovers = dependencies_.store.read_handovers(epoch, handover_batch_size_max);

@@ -62,7 +62,7 @@ class ConsensusHost {
   /// Returns the highest generation number that the holder has synced or finalized.
   virtual uint64_t get_generation_number() const { return 0; }
   /// See ConsensusEngine.
-  virtual void on_survey_received() {}
+  virtual void on_survey_received(const Survey& /*survey*/) {}
   /// Returns all of a report's inventory but its certificate and timestamp.
   virtual HolderInventory collect_inventory(Height /*final_height*/) { return {}; }
   /// `proof` continues the previous one, and is already readable from the HeaderStore.

@@ -110,7 +110,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     return host_.adopt_generation_start(operation);
   }
 
-  void on_survey_received() override { host_.on_survey_received(); }
+  void on_survey_received(const Survey& survey) override { host_.on_survey_received(survey); }
   bool is_first_process_after_epoch(const ChainContext& later_chain) const override {
     return follower_.get_restart_tracker().is_first_process_after_epoch(later_chain);
   }

@@ -48,7 +48,7 @@ Status RecoveryExchange::handle_survey(NodeId peer, const SignedSurvey& signed_s
   }
   if (survey.sequence > latest.survey.sequence && limiter.try_admit(runtime.scheduler.get_time())) {
     if (!process_id_) runtime.random.fill_bytes(process_id_.emplace().bytes);
-    engine.on_survey_received();
+    engine.on_survey_received(survey);
     latest = {.survey = survey, .signature = signed_survey.signature};
     latest.reports[self_] = encode_halt_message(
         sign_report(*chain, identity_key, {survey.nonce, self_, *process_id_, engine.get_consensus_state()}));

@@ -21,6 +21,7 @@ const std::vector<CatalogEntry> catalog{
     {"serving", "1 if the node has caught up and is not stopping"},
     {"ready", "1 if the node is serving and, if it is a holder, has its history"},
     {"epoch", "The membership epoch that the node runs"},
+    {"stored_header_height", "Height of the last final header on a replica's disk"},
     {"stored_final_height", "Highest height that any file on the node's disk shows as final"},
     {"last_header_height", "Height of the last final header on the node's disk"},
     {"last_header_epoch", "Epoch of the last final header on the node's disk"},

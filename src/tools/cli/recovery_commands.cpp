@@ -94,7 +94,8 @@ Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options,
                         name, (*urls)[url_index]);
     }
     tips.push_back({fmt::format("{} at {}", name, (*urls)[url_index]), get_stored_epoch(report),
-                    get_number(report, "stored_final_height"), role_name == "replica"});
+                    get_number(report, "stored_final_height"), role_name == "replica",
+                    get_number(report, "stored_header_height")});
   }
   return tips;
 }

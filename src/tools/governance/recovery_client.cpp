@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "chain/release_quorum.hpp"
+#include "governance/replica_selection.hpp"
 
 namespace proofledger {
 namespace {
@@ -101,9 +102,13 @@ void RecoveryClient::broadcast_request(HaltMessage message) {
 }
 
 void RecoveryClient::start_survey() {
-  auto& [request, on_done, subject, survey, has_subject, reports] = *drafting_;
+  auto& [request, on_done, subject, survey, has_subject, has_started_import, reports] = *drafting_;
   const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
   has_subject = !reports.empty() && survey.epoch == chain->membership.epoch;
+  const std::optional<Hash> import_tip =
+      has_subject ? select_import_tip(chain->membership, list_reports(), request.stored_tips) : std::nullopt;
+  if (import_tip && !std::exchange(has_started_import, true))
+    deadline_ = runtime_.scheduler.get_time() + request.timeout;
   std::set<Hash> process_ids;
   for (const auto& [node, signed_report] : std::exchange(reports, {})) {
     const StateReport& report = signed_report.report;
@@ -113,7 +118,7 @@ void RecoveryClient::start_survey() {
   runtime_.random.fill_bytes(subject.salt.bytes);
   survey_sequence_ = std::max(survey_sequence_ + 1, runtime_.scheduler.get_wall_time_ms());
   const SignedSurvey signed_survey =
-      sign_survey(*chain, SigningKey(request.key_seed), survey_sequence_, subject.compute_nonce());
+      sign_survey(*chain, SigningKey(request.key_seed), survey_sequence_, subject.compute_nonce(), import_tip);
   survey = signed_survey.survey;
   // A holder closes the link after an unauthorized survey, and its hand-overs may be what authorizes the key.
   if (check_survey_signer(*chain, survey.signer)) return broadcast_request(signed_survey);
@@ -145,6 +150,17 @@ std::optional<Result<RecoveryDraft>> RecoveryClient::advance_draft() {
   return std::nullopt;
 }
 
+std::vector<SignedReport> RecoveryClient::list_reports() const {
+  const DraftRequest& request = drafting_->request;
+  std::vector<SignedReport> reports;
+  for (const auto& [node, report] : drafting_->reports) {
+    if (node.role != NodeRole::validator || std::ranges::count(request.excluded_validator_indexes, node.index) == 0) {
+      reports.push_back(report);
+    }
+  }
+  return reports;
+}
+
 Result<RecoveryDraft> RecoveryClient::build_draft() const {
   const DraftRequest& request = drafting_->request;
   if (drafting_->reports.empty()) {
@@ -153,17 +169,12 @@ Result<RecoveryDraft> RecoveryClient::build_draft() const {
     return make_error("cluster_unreachable", "no node of epoch {} answered the survey; {} holders are connected",
                       chain->membership.epoch, holders_.size());
   }
-  std::vector<SignedReport> reports;
-  for (const auto& [node, report] : drafting_->reports) {
-    if (node.role != NodeRole::validator || std::ranges::count(request.excluded_validator_indexes, node.index) == 0) {
-      reports.push_back(report);
-    }
-  }
-  auto draft = draft_recovery(epochs_, drafting_->subject, std::move(reports), request.certificates,
+  auto draft = draft_recovery(epochs_, drafting_->subject, list_reports(), request.certificates,
                               request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())),
                               request.generation_choices);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   for (const StoredTip& tip : request.stored_tips) PROOFLEDGER_RETURN_IF_ERROR(draft->check_stored_tip(tip));
+  PROOFLEDGER_RETURN_IF_ERROR(check_replicas_reported(draft->reports, request.stored_tips));
   return draft;
 }
 

@@ -11,7 +11,8 @@ struct DraftRequest {
   KeySeed key_seed;
   /// Verified finality certificates, such as those of receipts.
   std::vector<QuorumCertificate> certificates;
-  /// The surveys continue while the draft has any other warning, until `timeout`. A new epoch restarts it.
+  /// The surveys continue while the draft has any other warning, until `timeout`. A new epoch restarts it, and so
+  /// does the start of the import from a replica.
   std::vector<std::string> accepted_warnings;
   Duration timeout = 20s;
   /// By default, derive_view_floor() of the wall clock.
@@ -47,6 +48,8 @@ class RecoveryClient final : public TransportHandler {
     Survey survey;
     /// The previous survey, of the same epoch, had reports.
     bool has_subject = false;
+    /// A survey has named a replica's chain.
+    bool has_started_import = false;
     std::map<NodeId, SignedReport> reports;
   };
 
@@ -65,6 +68,8 @@ class RecoveryClient final : public TransportHandler {
   void start_survey();
   /// Returns nothing while the surveys go on.
   std::optional<Result<RecoveryDraft>> advance_draft();
+  /// Returns those of the latest survey, without the excluded validators.
+  std::vector<SignedReport> list_reports() const;
   Result<RecoveryDraft> build_draft() const;
   /// Sends the recovery once enough holders have synced its generation. Returns nothing, or an error.
   std::optional<Status> advance_declaration();

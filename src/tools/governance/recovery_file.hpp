@@ -26,6 +26,8 @@ struct StoredTip {
   Height final_height = 0;
   /// A replica can have finalized blocks whose certificate also covers one that no disk has.
   bool is_replica = false;
+  /// Of a replica's last header, which identifies its chain in the holders' reports.
+  Height header_height = 0;
 };
 
 /// A recovery that is consistent with its reports and has only valid signatures, but possibly too few.

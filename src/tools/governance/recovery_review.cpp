@@ -7,6 +7,7 @@
 #include "base/hex.hpp"
 #include "chain/release_quorum.hpp"
 #include "governance/recovery_lock.hpp"
+#include "governance/replica_selection.hpp"
 
 namespace proofledger {
 namespace {
@@ -131,6 +132,25 @@ void add_stored_block_warnings(const RecoveryDraft& draft, RecoveryReview& revie
                    fmt::join(std::views::take(dropped, listed_name_count_max), " and to "))});
 }
 
+void add_replica_warning(const RecoveryDraft& draft, RecoveryReview& review) {
+  std::vector<std::string> descriptions;
+  for (const auto& [tip, has_further_blocks, is_conflicting] : merge_replica_chains(draft.reports)) {
+    if (!is_conflicting) continue;
+    descriptions.push_back(fmt::format("header {} at height {} (epoch {}, view {})",
+                                       format_hex(tip.justify_tip.header_hash), tip.justify_tip.height, tip.epoch,
+                                       tip.rank.view));
+  }
+  if (descriptions.empty()) return;
+  const HaltRecovery& recovery = draft.get_recovery();
+  review.warnings.push_back(
+      {"replica_conflict",
+       fmt::format("Replicas have final blocks that conflict with the holders' chain. The recovery keeps the chain to "
+                   "block {} at height {} (epoch {}, view {}), and gives up the chain to {}. If that is the current "
+                   "chain, stop the nodes that have any other, restore the holders again, and draft again.",
+                   format_hex(recovery.locked_block.key.ordering_id), recovery.locked_block.key.height,
+                   recovery.lock.vote.epoch, recovery.lock.vote.rank.view, fmt::join(descriptions, " and to "))});
+}
+
 void add_safety_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
   review.warnings.push_back(
       {"witnesses_missing",
@@ -208,6 +228,7 @@ RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms
   add_view_warning(draft, wall_time_ms, review);
   if (are_witnesses_missing(draft.get_reported())) add_safety_warnings(draft, review);
   if (draft.generation) add_stored_block_warnings(draft, review);
+  add_replica_warning(draft, review);
   return review;
 }
 

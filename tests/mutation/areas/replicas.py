@@ -1,7 +1,8 @@
-from definitions import Mutation, disable_check, make_scenario
+from definitions import Mutation, Test, disable_check, disable_condition, make_scenario
 
 CHAINS = "src/full_node/replication/holder_chains.cpp"
 FORWARDER = "src/full_node/replication/submission_forwarder.cpp"
+SELECTION = "src/tools/governance/replica_selection.cpp"
 IMPORTER = "src/full_node/replication/final_block_importer.cpp"
 
 MUTATIONS = [
@@ -41,4 +42,10 @@ MUTATIONS = [
     Mutation("import-unreported", "src/full_node/producer/producer_consensus_host.cpp",
              "replica_feed_.get_importer().is_complete()", "true",
              [make_scenario("SurvivingReplicaTest.DraftWarnsWhileItsBlocksDoNotArrive")]),
+    disable_condition("import-without-a-quorum", SELECTION, "!has_release_quorum(membership, holder_indexes)",
+                      [Test("governance_tests", "ReplicaSelectionTest.WaitsForAReleaseQuorum")]),
+    disable_condition("import-before-a-known-replica", SELECTION, "!check_replicas_reported(reports, tips)",
+                      [Test("governance_tests", "ReplicaSelectionTest.WaitsForEachReplicaThatTheDrafterKnows")]),
+    Mutation("replica-conflict-unreported", SELECTION, "entry.is_conflicting |= chain.is_conflicting;", "",
+             [Test("governance_tests", "ReplicaSelectionTest.SelectsTheLatestViewThatNoHolderRulesOut")]),
 ]

@@ -1,0 +1,26 @@
+"""Conflicting replicas, of which the one with the lost chain also has a membership change."""
+
+import shutil
+
+from test_conflicting_replicas import CURRENT_REPLICA, LOST_REPLICA, ConflictingReplicasTestCase
+
+
+class ConflictingReplicaEpochsTest(ConflictingReplicasTestCase):
+    def test_lost_chain_with_a_later_epoch_does_not_silently_replace_the_current_one(self):
+        cluster, change_file = self.cluster, self.get_path("change.json")
+        cluster.run_command("membership", "draft", change_file, stake=[f"validator-{index}=2" for index in range(4)])
+        cluster.run_command("membership", "sign", change_file, key_file=cluster.directory / "governance.key")
+        cluster.run_command("membership", "submit", change_file, "--from", 5)
+        # The lost chain is also the longer one, so the heights in --status-urls show no loss.
+        cluster.run_command("bench", rate=100, seconds=3)
+        payment = self.create_conflicting_chains()
+        for name in self.list_holder_names():
+            cluster.restart_node(name)
+        with self.pause_node(CURRENT_REPLICA):
+            self.survey_until_import(self.list_holder_names())
+        self.assert_recovery_names_conflict(CURRENT_REPLICA)
+
+        cluster.kill_node(LOST_REPLICA)
+        shutil.rmtree(self.get_data_directory(LOST_REPLICA))
+        self.restore_members()
+        self.assert_recovery_keeps_payment(payment)
