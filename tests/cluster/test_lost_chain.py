@@ -2,8 +2,7 @@
 
 import shutil
 
-from harness import poll_until, wait_until
-from known_failure import expect_known_failure
+from harness import wait_until
 from restore_case import RestoreTestCase
 
 HOLDER = "producer-0"
@@ -46,6 +45,5 @@ class LostChainTest(RestoreTestCase):
             if node["name"] != VALIDATOR:
                 cluster.restart_node(node["name"])
         height = int(self.assert_payment_applies(cluster)["height"])
-        has_caught_up = poll_until(lambda: self.fetch_validator_height("finalized_height") >= height, 10)
-        with expect_known_failure("a validator aborts on a lost chain for which it has never voted"):
-            self.assertTrue(has_caught_up)
+        wait_until(f"{VALIDATOR} has the current chain",
+                   lambda: self.fetch_validator_height("finalized_height") >= height)

@@ -33,11 +33,13 @@ Result<FinalityProof> read_skip_proof(const HeaderStore& store, const ConsensusS
 }  // namespace
 
 FinalityTracker::FinalityTracker(ConsensusContext& context, HeaderStore& store, HeaderTree& headers,
-                                 std::function<void(const FinalityProof&)> on_finalized)
+                                 std::function<void(const FinalityProof&)> on_finalized,
+                                 std::function<bool()> try_discard_chain)
     : context_(context),
       store_(store),
       headers_(headers),
       on_finalized_(std::move(on_finalized)),
+      try_discard_chain_(std::move(try_discard_chain)),
       append_queue_(context.runtime.scheduler.create_job_queue("header-append", 1)),
       read_queue_(context.runtime.scheduler.create_job_queue("header-read", 1)),
       synced_height_(headers.get_final_header().height),
@@ -49,13 +51,13 @@ Height FinalityTracker::get_target_height() const {
 
 void FinalityTracker::add_certificate(const QuorumCertificate& certificate) {
   const BlockReference& block = certificate.vote.justify_tip;
-  assert_no_conflict(HeaderTree::get_key(block));
-  if (block.height <= get_target_height()) return;
+  if (!check_no_conflict(HeaderTree::get_key(block)) || block.height <= get_target_height()) return;
   target_ = certificate;
   advance();
 }
 
-void FinalityTracker::assert_no_conflict(const HeaderTree::Key& final_block) const {
+bool FinalityTracker::check_no_conflict(const HeaderTree::Key& final_block) {
+  if (is_chain_discarded_) return false;
   std::optional<Hash> known_hash;
   if (final_block.height <= headers_.get_final_header().height) {
     if (const auto header = store_.read_header(final_block.height)) known_hash = hash_header(*header);
@@ -63,13 +65,16 @@ void FinalityTracker::assert_no_conflict(const HeaderTree::Key& final_block) con
     const auto link = headers_.find_oldest_link(HeaderTree::get_key(target_->vote.justify_tip), final_block.height);
     if (link.height == final_block.height) known_hash = link.header_hash;
   }
-  PROOFLEDGER_ASSERT(!known_hash || *known_hash == final_block.header_hash, "headers {} and {} are both final at {}",
-                     format_hex(*known_hash), format_hex(final_block.header_hash), final_block.height);
+  if (!known_hash || *known_hash == final_block.header_hash) return true;
+  is_chain_discarded_ = try_discard_chain_();
+  PROOFLEDGER_ASSERT(is_chain_discarded_, "headers {} and {} are both final at {}", format_hex(*known_hash),
+                     format_hex(final_block.header_hash), final_block.height);
+  return false;
 }
 
 void FinalityTracker::advance() {
   const Height final_height = headers_.get_final_header().height;
-  if (is_appending_ || !target_) return;
+  if (is_appending_ || is_chain_discarded_ || !target_) return;
   const HeaderTree::Key target_key = HeaderTree::get_key(target_->vote.justify_tip);
   const HeaderTree::Key link = headers_.find_oldest_link(target_key, final_height);
   if (link.height > final_height || target_key.height > final_height + finality_header_count_max) {
@@ -80,7 +85,7 @@ void FinalityTracker::advance() {
         link, target_key.height - final_height > header_response_count_max || find_fetch_height() != final_height + 1);
     return;
   }
-  assert_no_conflict(link);
+  if (!check_no_conflict(link)) return;
   if (target_key.height <= final_height) {
     target_.reset();
     return;
@@ -116,7 +121,7 @@ void FinalityTracker::add_proof(const FinalityProof& proof) {
   fetch_.reset();
   failure_count_ = 0;
   if (is_appending_ || !can_append(proof)) return;
-  assert_no_conflict(HeaderTree::get_parent_key(proof.headers.front()));
+  if (!check_no_conflict(HeaderTree::get_parent_key(proof.headers.front()))) return;
   // A peer that answers with short proofs must not slow the catch-up for long.
   ++peer_offset_;
   append_proof(proof);

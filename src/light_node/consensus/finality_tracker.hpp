@@ -8,12 +8,14 @@
 namespace proofledger {
 
 /// Appends what finality certificates finalize to the HeaderStore, fetches missing headers from the upstreams with
-/// failover, and serves headers to others. Aborts if two different headers are final at one height.
+/// failover, and serves headers to others. Aborts if two different headers are final at one height, unless the
+/// node discards its chain.
 class FinalityTracker {
  public:
-  /// `on_finalized` receives each proof after the store has it.
+  /// `on_finalized` receives each proof after the store has it. `try_discard_chain` is called at a conflict. If it
+  /// returns true, the tracker appends nothing further.
   FinalityTracker(ConsensusContext& context, HeaderStore& store, HeaderTree& headers,
-                  std::function<void(const FinalityProof&)> on_finalized);
+                  std::function<void(const FinalityProof&)> on_finalized, std::function<bool()> try_discard_chain);
 
   /// `certificate` must be verified and finalizing.
   void add_certificate(const QuorumCertificate& certificate);
@@ -43,7 +45,8 @@ class FinalityTracker {
     std::optional<HeaderTree::Key> key;
   };
 
-  void assert_no_conflict(const HeaderTree::Key& final_block) const;
+  /// Returns false from the first conflict on, if the node survives it.
+  bool check_no_conflict(const HeaderTree::Key& final_block);
   bool can_append(const FinalityProof& proof) const;
   /// Returns the first height to fetch: the next one, or the start of a recent segment if the node is far behind.
   Height find_fetch_height() const;
@@ -58,11 +61,13 @@ class FinalityTracker {
   HeaderStore& store_;
   HeaderTree& headers_;
   std::function<void(const FinalityProof&)> on_finalized_;
+  std::function<bool()> try_discard_chain_;
   JobQueue& append_queue_;
   JobQueue& read_queue_;
   /// The finality certificate of the highest height.
   std::optional<QuorumCertificate> target_;
   bool is_appending_ = false;
+  bool is_chain_discarded_ = false;
   Height synced_height_;
   /// The height of the last prune_through() that was queued.
   Height pruned_height_ = 0;

@@ -20,11 +20,13 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
       listener_(listener),
       guard_(context.runtime.scheduler),
       headers_(header_store),
-      finality_(context, header_store, headers_,
-                [this](const FinalityProof& proof) {
-                  listener_.on_finalized(proof);
-                  update_state();
-                }),
+      finality_(
+          context, header_store, headers_,
+          [this](const FinalityProof& proof) {
+            listener_.on_finalized(proof);
+            update_state();
+          },
+          [this] { return listener_.try_discard_chain(); }),
       header_repairer_(context, header_store),
       certificate_verifier_(context),
       proposals_(

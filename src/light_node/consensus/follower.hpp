@@ -28,6 +28,8 @@ class FollowerListener {
   /// Something that the follower's getters return may have changed.
   virtual void on_state_changed() = 0;
   virtual void on_finalized(const FinalityProof& /*proof*/) {}
+  /// Two headers are final at one height. Returns false to abort. It can run in the constructor of the Follower.
+  virtual bool try_discard_chain() { return false; }
   /// The leader of `view` signed an invalid proposal.
   virtual void on_proposal_rejected(View view, const Error& error) = 0;
   /// Both are signed by the leader, for one rank.

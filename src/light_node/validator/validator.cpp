@@ -53,6 +53,7 @@ struct ValidatorStores {
   std::unique_ptr<HeaderStore> headers;
   std::unique_ptr<VotingRecordFile> record_file;
   std::unique_ptr<ConfirmedHeight> confirmed_height;
+  std::unique_ptr<ChainDiscarder> discarder;
 };
 
 /// A validator during one epoch.
@@ -63,6 +64,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
       : context_(runtime, epoch, options.consensus, make_validator_id(options.validator_index)),
         on_finalized_(std::move(on_finalized)),
         confirmed_height_(*stores.confirmed_height),
+        discarder_(*stores.discarder),
         verifier_(create_proof_verifier(context_.chain, runtime.cpu_burner)),
         follower_(context_, *verifier_, *stores.headers, *this),
         upstreams_(runtime, context_.chain, context_.topology, context_.links, options.validator_index,
@@ -71,7 +73,8 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
         standby_(runtime.scheduler, context_.topology, context_.links, options.validator_index),
         aggregators_(runtime, context_.chain, options.validator_index,
                      [this](NodeId aggregator, Ping ping) { context_.send(aggregator, ping); }),
-        voter_({context_, follower_, upstreams_, aggregators_, [this](const Error& error) { count_rejection(error); }},
+        voter_({context_, follower_, upstreams_, aggregators_, discarder_,
+                [this](const Error& error) { count_rejection(error); }},
                options.key_seed, *stores.record_file),
         challenge_path_time_(context_.get_time()) {
     runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
@@ -139,6 +142,8 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   void on_finalized(const FinalityProof&) override { on_finalized_(); }
 
+  bool try_discard_chain() override { return discarder_.try_start_discard(); }
+
   void on_proposal_rejected(View view, const Error& error) override {
     context_.runtime.logger.warn("rejected a proposal of view {}: {}: {}", view, error.code, error.message);
     count_rejection(error);
@@ -150,9 +155,10 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     aggregators_.set_faulty_aggregators(heartbeat.aggregation_faults.faulty_aggregators);
     update_aggregator();
     const Height final_height = follower_.get_headers().get_final_header().height;
-    if (confirmed_height_.get_height() < final_height) {
-      confirmed_height_.raise_height(
-          std::min(final_height, find_confirmed_height(context_.chain, heartbeat.view, heartbeat.confirmations)));
+    if (confirmed_height_.get_height() < final_height && !discarder_.has_started()) {
+      const Height height = find_confirmed_height(context_.chain, heartbeat.view, heartbeat.confirmations);
+      if (height != 0) discarder_.forbid_discard();
+      confirmed_height_.raise_height(std::min(final_height, height));
     }
     voter_.handle_tallies(heartbeat.tallies);
     if (!follower_.is_first_process() && !follower_.get_challenge().is_covered() && heartbeat.tallies.empty() &&
@@ -283,6 +289,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   ConsensusContext context_;
   Callback on_finalized_;
   ConfirmedHeight& confirmed_height_;
+  ChainDiscarder& discarder_;
   std::unique_ptr<ProofVerifier> verifier_;
   Follower follower_;
   UpstreamSelector upstreams_;
@@ -321,7 +328,7 @@ class ValidatorNode final : public Validator {
     return epochs_.on_message(peer, channel, message);
   }
   NodeStatus get_status() const override { return epochs_.get_status(); }
-  bool is_slot_outdated() const override { return epochs_.is_slot_outdated(); }
+  bool is_slot_outdated() const override { return epochs_.is_slot_outdated() || stores_.discarder->needs_restart(); }
   const HeaderStore& get_header_store() const override { return *stores_.headers; }
   const EpochSource& get_epochs() const override { return *stores_.handovers; }
   std::optional<Epoch> find_first_process_epoch() const override { return epochs_.find_first_process_epoch(); }
@@ -364,6 +371,7 @@ Status Validator::initialize(FileSystem& file_system, const ChainContext& chain,
 
 Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, const ChainContext& chain,
                                                      const ValidatorOptions& options) {
+  ChainDiscarder::complete_pending_discard(runtime.file_system, options.data_directory);
   auto handover_store = HandoverStore::open(runtime.file_system, options.data_directory, chain);
   PROOFLEDGER_RETURN_IF_ERROR(handover_store);
   PROOFLEDGER_RETURN_IF_ERROR(check_options(*(*handover_store)->get_chain(), options));
@@ -393,9 +401,12 @@ Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, con
   if (options.consensus.header_retention_count == 0) check_segment_ends(**header_store);
   auto confirmed_height = std::make_unique<ConfirmedHeight>(runtime, options.data_directory / "confirmed-height",
                                                             chain.chain_id, (*header_store)->get_last_header().height);
-  return std::make_unique<ValidatorNode>(runtime, options,
-                                         ValidatorStores{std::move(*handover_store), std::move(*header_store),
-                                                         std::move(*record_file), std::move(confirmed_height)});
+  auto discarder = std::make_unique<ChainDiscarder>(runtime, options.data_directory,
+                                                    !(*record_file)->exists() && confirmed_height->get_height() == 0);
+  return std::make_unique<ValidatorNode>(
+      runtime, options,
+      ValidatorStores{std::move(*handover_store), std::move(*header_store), std::move(*record_file),
+                      std::move(confirmed_height), std::move(discarder)});
 }
 
 }  // namespace proofledger

@@ -160,6 +160,8 @@ void Voter::consider_join() {
 }
 
 void Voter::write_and_sign(std::optional<Hash> digest) {
+  if (dependencies_.discarder.has_started()) return;
+  dependencies_.discarder.forbid_discard();
   std::optional<VotingRecord> record;
   if (queued_record_ != rules_.get_record()) record = queued_record_ = rules_.get_record();
   ++running_job_count_;

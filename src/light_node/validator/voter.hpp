@@ -4,6 +4,7 @@
 #include "consensus/follower.hpp"
 #include "overlay/aggregator_selector.hpp"
 #include "overlay/upstream_selector.hpp"
+#include "validator/chain_discarder.hpp"
 
 namespace proofledger {
 
@@ -16,6 +17,7 @@ class Voter {
     Follower& follower;
     UpstreamSelector& upstreams;
     const AggregatorSelector& aggregators;
+    ChainDiscarder& discarder;
     std::function<void(const Error&)> on_refused;
   };
 
