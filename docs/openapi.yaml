@@ -434,7 +434,7 @@ paths:
         |---|---|---|
         | `outcomes` | The page's `resume_cursor` | An `OutcomePage` of at most 1,000 outcomes. The first comes at once. A page from the history may be empty. |
         | None, every 45 s | The cursor after the blocks without a selected outcome, if there are new ones | None |
-        | `problem`, which ends the stream | None | The `Problem`: `unauthenticated` after a revocation, `not_ready` if the node falls behind, or an error of a page |
+        | `problem`, which ends the stream | None | The `Problem`: `unauthenticated` after a revocation, `not_ready` if the node falls behind, `overloaded` if another token needs the connection, or an error of a page |
       parameters:
         - {name: cursor, in: query, schema: {$ref: "#/components/schemas/ResumeCursor"},
            description: "The default is the first block that is not final at this node."}

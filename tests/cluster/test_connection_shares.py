@@ -1,15 +1,17 @@
 """The HTTP connection limit of a node whose clients have several tokens."""
 
 import http.client
+import json
+import select
 import subprocess
 
-from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, poll_until, wait_until
-from known_failure import expect_known_failure
+from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from test_access import TOPOLOGY, AccessTestCase
 
 DESCRIPTOR_LIMIT = 2048
 # Above the 384 HTTP connections that DESCRIPTOR_LIMIT allows.
 CONNECTION_COUNT = 400
+OTHER_CONNECTION_COUNT = 10
 
 
 class ConnectionShareTest(AccessTestCase):
@@ -41,7 +43,20 @@ class ConnectionShareTest(AccessTestCase):
         connections = [(connection, headers) for status_code, connection, headers in reads if status_code == 200]
         for connection, headers in connections:
             connection.request("GET", "/v1/outcomes?account=7&timeout_ms=25000", headers=headers)
-        poll_until(lambda: cluster.fetch_node_status("producer-0")["ingress_outcome_watchers"] == len(connections), 10)
-        status_code, _, _ = self.read_account(8, other_token_file, "127.0.0.2")
-        with expect_known_failure("the long polls of one token can take every authenticated connection"):
-            self.assertEqual(status_code, 200)
+        self.assertGreater(len(connections), CONNECTION_COUNT * 3 // 4)
+        wait_until("all long polls wait",
+                   lambda: cluster.fetch_node_status("producer-0")["ingress_outcome_watchers"] == len(connections))
+        for _ in range(OTHER_CONNECTION_COUNT):
+            self.assertEqual(self.read_account(8, other_token_file, "127.0.0.2")[0], 200)
+
+        def list_answered_connections():
+            return [connection for connection, _ in connections if select.select([connection.sock], [], [], 0)[0]]
+
+        wait_until("the preempted long polls have answers",
+                   lambda: len(list_answered_connections()) == OTHER_CONNECTION_COUNT)
+        for connection in list_answered_connections():
+            response = connection.getresponse()
+            page = json.loads(response.read())
+            self.assertEqual((response.status, response.getheader("Connection")), (200, "close"))
+            self.assertEqual(page["outcomes"], [])
+            self.assertTrue(page["next_cursor"])

@@ -301,6 +301,35 @@ TEST(HttpConnectionTableTest, EvictsOnlyIdleConnections) {
   EXPECT_FALSE(table.try_mark_busy(3));
 }
 
+TEST(HttpConnectionTableTest, TokenTakesConnectionsOfALargerOneUpToAnEqualShare) {
+  HttpConnectionTable table(16);
+  std::vector<ConnectionId> evicted_ids;
+  std::vector<ConnectionId> preempted_ids;
+  ConnectionId next_id = 0;
+  const auto add_connection = [&](const char* owner) {
+    const ConnectionId id = next_id++;
+    table.add_connection(
+        id, "source", [&, id] { evicted_ids.push_back(id); }, [&, id] { preempted_ids.push_back(id); });
+    const bool is_admitted = table.try_mark_busy(id) && table.try_authenticate(id, owner);
+    if (!is_admitted) table.remove_connection(id);
+    return is_admitted;
+  };
+  while (next_id < 14) ASSERT_TRUE(add_connection("a"));
+  EXPECT_FALSE(add_connection("a"));
+  table.mark_idle(0);
+  ASSERT_TRUE(table.try_mark_busy(1));
+  EXPECT_TRUE(add_connection("b"));
+  EXPECT_TRUE(add_connection("b"));
+  // The preempted connection takes half of the reserve until it closes.
+  EXPECT_FALSE(add_connection("b"));
+  do {
+    table.remove_connection(preempted_ids.back());
+  } while (add_connection("b"));
+  EXPECT_FALSE(add_connection("a"));
+  EXPECT_THAT(evicted_ids, testing::ElementsAre(0));
+  EXPECT_THAT(preempted_ids, testing::ElementsAre(2, 3, 4, 5, 6, 7));
+}
+
 TEST(HttpConnectionTableTest, WaveOfHandshakesRefusesItsNewestButNotAnotherSource) {
   HttpConnectionTable table(8);
   std::vector<ConnectionId> evicted_ids;

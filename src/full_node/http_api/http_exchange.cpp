@@ -88,13 +88,18 @@ void HttpExchange::send_query(Query query, std::function<void(const Answer&)> on
   send_request(QueryRequest{request_id, std::move(query)});
 }
 
+bool HttpExchange::must_stop_waiting() const {
+  const RequestCancellation* cancellation = find_cancellation(dependencies_.responder);
+  return cancellation != nullptr && (cancellation->is_cancelled || cancellation->is_preempted);
+}
+
 void HttpExchange::set_end_handlers(Callback on_cancelled, Callback on_finished) {
   on_cancelled_ = std::move(on_cancelled);
   on_finished_ = std::move(on_finished);
   const auto handle_cancellation = [weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock(); self && self->on_cancelled_) std::exchange(self->on_cancelled_, {})();
   };
-  if (is_cancelled()) return schedule({}, handle_cancellation);
+  if (must_stop_waiting()) return schedule({}, handle_cancellation);
   if (RequestCancellation* cancellation = find_cancellation(dependencies_.responder)) {
     cancellation->on_cancelled = handle_cancellation;
   }

@@ -43,6 +43,8 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   bool is_finished() const { return is_finished_; }
   TimePoint get_time() const { return dependencies_.scheduler.get_time(); }
   bool is_cancelled() const { return is_request_cancelled(dependencies_.responder); }
+  /// Returns true if the request is cancelled, or another token needs its connection.
+  bool must_stop_waiting() const;
   size_t get_submit_capacity() const { return get_service().get_submit_capacity(session_.value()); }
 
   /// Runs `work` on a worker, and passes its result to `on_done` unless the exchange has finished by then.
@@ -76,7 +78,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   /// quota. If the request is cancelled meanwhile, it responds with that error.
   void send_query(Query query, std::function<void(const Answer&)> on_answer);
 
-  /// `on_cancelled` runs if the client closes the connection later, and `on_finished` in finish(), which drops both.
+  /// `on_cancelled` runs once must_stop_waiting() is true, and `on_finished` in finish(), which drops both.
   void set_end_handlers(Callback on_cancelled, Callback on_finished);
   /// Sends the server-sent events that `format_part` returns on a worker, frees the memory of the session's responses,
   /// and calls `on_sent` unless the exchange has finished. If `format_part` returns a problem, it finishes with that.

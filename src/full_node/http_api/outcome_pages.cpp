@@ -63,7 +63,7 @@ class LongPoll : public std::enable_shared_from_this<LongPoll> {
 
   void continue_poll() {
     if (!is_waiting_) return;
-    if (exchange_.is_cancelled()) return finish(empty_page_);
+    if (exchange_.must_stop_waiting()) return finish(empty_page_);
     if (is_due_ || notice_height_ >= query_.first_position.height) send_query(/*is_probe=*/has_quota());
   }
 

@@ -62,14 +62,19 @@ void OutcomeSubscription::start(Callback on_ended) {
       service.get_outcome_feed().add_watcher(select_accounts(exchange_->get_grant_pointer(), options_.account_id),
                                              std::bind_front(&OutcomeSubscription::handle_notice, self));
   // The feed's reference outlives these handlers, and avoids a cycle with the exchange.
-  exchange_->set_end_handlers([this] { end_subscription({"not_ready", "the client has closed the connection", true}); },
-                              [this, &service, watcher_id, on_ended = std::move(on_ended)] {
-                                const auto alive = shared_from_this();
-                                is_busy_ = true;
-                                service.get_outcome_feed().remove_watcher(watcher_id);
-                                on_ended();
-                                if (end_query_turn_) std::exchange(end_query_turn_, {})();
-                              });
+  const auto handle_cancellation = [this] {
+    end_subscription(
+        exchange_->is_cancelled()
+            ? QueryError{"not_ready", "the client has closed the connection", true}
+            : QueryError{"overloaded", "the node is at its limit of connections, and the token has the most", true});
+  };
+  exchange_->set_end_handlers(handle_cancellation, [this, &service, watcher_id, on_ended = std::move(on_ended)] {
+    const auto alive = shared_from_this();
+    is_busy_ = true;
+    service.get_outcome_feed().remove_watcher(watcher_id);
+    on_ended();
+    if (end_query_turn_) std::exchange(end_query_turn_, {})();
+  });
   send_next_part();
 }
 

@@ -10,11 +10,18 @@ namespace proofledger {
 /// client that has only shut down its output reads the response. Used on the handler's thread.
 struct RequestCancellation {
   bool is_cancelled = false;
-  /// Optional. Any thread may destroy it.
+  /// Another token needs the connection, so a request that only waits for events should respond now.
+  bool is_preempted = false;
+  /// Optional. Runs at the first of the two. Any thread may destroy it.
   std::function<void()> on_cancelled;
 
   void cancel_request() {
     is_cancelled = true;
+    if (on_cancelled) std::exchange(on_cancelled, {})();
+  }
+
+  void preempt_request() {
+    is_preempted = true;
     if (on_cancelled) std::exchange(on_cancelled, {})();
   }
 };

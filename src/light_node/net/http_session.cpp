@@ -70,6 +70,15 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
     context_.connections.remove_connection(id_);
   }
 
+  /// Closes the connection after the response to its current request.
+  void preempt_connection() {
+    if (phase_ == Phase::idle) return close();
+    is_preempted_ = true;
+    exchange_.is_keep_alive = false;
+    if (!exchange_.cancellation) return;
+    context_.handler_loop.post([cancellation = exchange_.cancellation] { cancellation->preempt_request(); });
+  }
+
  private:
   /// While `handling`, the handler owes a response or its next part.
   enum class Phase : uint8_t { idle, reading, checking, handling, writing, closing, draining, closed };
@@ -243,7 +252,9 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
     if (context.security.check_header) {
       if (auto refusal = context.security.check_header(request)) return {.refusal = std::move(refusal)};
     }
-    if (context.connections.try_authenticate(id)) return {.is_authenticated = true};
+    // Without the check, a client could invent any number of owners.
+    const std::string owner = context.security.check_header ? get_quota_owner(request) : std::string();
+    if (context.connections.try_authenticate(id, owner)) return {.is_authenticated = true};
     if (!request.headers.contains("authorization")) return {};
     return {.refusal = make_connection_limit_problem(), .exceeds_limit = true};
   }
@@ -268,7 +279,7 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
   }
 
   void handle_request() {
-    exchange_.is_keep_alive = reader_->is_keep_alive();
+    exchange_.is_keep_alive = reader_->is_keep_alive() && !is_preempted_;
     exchange_.is_head_request = reader_->is_head_request();
     auto request = convert_header();
     if (!request) return abort_request(make_problem_response(400, request.error(), false));
@@ -280,6 +291,7 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
     enter_phase(Phase::handling, context_.limits.handler_timeout);
     CancellableResponder responder{bind_to_request<HttpResponse>(std::mem_fn(&HttpSession::write_response))};
     exchange_.cancellation = responder.cancellation;
+    responder.cancellation->is_preempted = is_preempted_;
     const auto handle_admission = [](HttpSession& session, Admission admission) {
       if (admission.exceeds_limit) return session.abort_request(std::move(admission.refusal).value());
       session.is_authenticated_ = admission.is_authenticated;
@@ -436,6 +448,7 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
   /// For the handshake threads.
   std::atomic<bool> is_closed_ = false;
   bool is_authenticated_ = false;
+  bool is_preempted_ = false;
   bool is_awaiting_input_ = false;
   bool is_awaiting_output_ = false;
   bool has_input_ended_ = false;
@@ -446,11 +459,15 @@ class HttpSession final : public std::enable_shared_from_this<HttpSession> {
 void start_http_session(EventLoop& loop, TcpSocket socket, ConnectionId id, const std::string& source,
                         HttpServerContext& context) {
   const auto session = std::make_shared<HttpSession>(loop, std::move(socket), id, source, context);
-  context.connections.add_connection(id, source, [&loop, weak_session = std::weak_ptr(session)] {
-    loop.post([weak_session] {
-      if (const auto open_session = weak_session.lock()) open_session->close();
-    });
-  });
+  const auto bind_to_session = [&](void (HttpSession::*method)()) -> Callback {
+    return [&loop, method, weak_session = std::weak_ptr(session)] {
+      loop.post([method, weak_session] {
+        if (const auto open_session = weak_session.lock()) std::invoke(method, *open_session);
+      });
+    };
+  };
+  context.connections.add_connection(id, source, bind_to_session(&HttpSession::close),
+                                     bind_to_session(&HttpSession::preempt_connection));
   loop.post([session] { session->start(); });
 }
 
