@@ -51,7 +51,6 @@ class UpgradeTest(UpgradeTestCase):
 
         # The first release's programs start the nodes. A kill of the first process must also end its successors.
         cluster.kill_node("producer-1")
-        wait_until("the successor has ended", lambda: not self.find_status("producer-1"))
         cluster.stop()
         self.assertFalse(any(map(self.find_status, self.list_names(None))))
         cluster.start()

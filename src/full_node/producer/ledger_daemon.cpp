@@ -71,8 +71,9 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
     standby->add_status(status);
     if (members) members->add_status(status);
   };
-  const auto prepare_switch = [standby, &ledger = **node] {
+  const auto prepare_switch = [standby, members, &ledger = **node] {
     standby->prepare_switch();
+    if (members) members->prepare_switch();
     return ledger.find_first_process_epoch();
   };
   const EpochSource& epochs = (*node)->get_epochs();

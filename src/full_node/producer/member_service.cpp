@@ -121,17 +121,19 @@ void MemberService::send_table(NodeId holder) const {
 void MemberService::store_table() {
   if (runtime_.scheduler.get_time() < next_store_time_ || std::exchange(is_storing_, true)) return;
   next_store_time_ = runtime_.scheduler.get_time() + store_interval;
+  queue_.submit(make_store_job(), [this] { is_storing_ = false; });
+}
+
+Callback MemberService::make_store_job() const {
   std::vector<StoredRecord> stored;
   for (const auto& [key, record] : table_.get_records()) stored.push_back({key, record});
-  queue_.submit(
-      [this, chain_id = node_.get_epochs().get_chain()->chain_id, stored = std::move(stored)] {
-        try {
-          write_value_file(runtime_.file_system, path_, {table_format, chain_id}, stored);
-        } catch (const IoError& error) {
-          runtime_.logger.warn("cannot store {}: {}", path_.string(), error.what());
-        }
-      },
-      [this] { is_storing_ = false; });
+  return [this, chain_id = node_.get_epochs().get_chain()->chain_id, stored = std::move(stored)] {
+    try {
+      write_value_file(runtime_.file_system, path_, {table_format, chain_id}, stored);
+    } catch (const IoError& error) {
+      runtime_.logger.warn("cannot store {}: {}", path_.string(), error.what());
+    }
+  };
 }
 
 bool MemberService::handle_request(const HttpRequest& request, const HttpResponder& respond) const {

@@ -18,6 +18,9 @@ class MemberService final : public TransportHandler {
   void add_reports(NodeId sender, std::vector<MemberReport> reports);
   /// Serves GET /v1/members and GET /metrics/validators.
   bool handle_request(const HttpRequest& request, const HttpResponder& respond) const;
+  /// Stores the table now. A validator that lacks the next release cannot repeat its report. The node must have
+  /// stopped.
+  void prepare_switch() const { make_store_job()(); }
   /// Adds the totals of the table.
   void add_status(NodeStatus& status) const { status.numbers.insert(totals_.begin(), totals_.end()); }
 
@@ -32,6 +35,7 @@ class MemberService final : public TransportHandler {
   void verify_reports();
   void send_table(NodeId holder) const;
   void store_table();
+  Callback make_store_job() const;
 
   Runtime runtime_;
   const LedgerNode& node_;

@@ -13,6 +13,7 @@
 #include <sstream>
 #include <thread>
 
+#include "chain/json_codec.hpp"
 #include "node/child_process.hpp"
 
 namespace proofledger {
@@ -26,6 +27,7 @@ constexpr uint64_t sigkill_mask = uint64_t{1} << (SIGKILL - 1);
 struct ProcessStatistics {
   ProcessState state = ProcessState::stopped;
   std::string start_token;
+  pid_t session_id = 0;
 };
 
 std::string read_first_line(const std::string& path) {
@@ -42,7 +44,8 @@ std::optional<ProcessStatistics> read_statistics(pid_t pid) {
   // Field 2, the program name in parentheses, may itself contain spaces and parentheses.
   std::istringstream stream(line.substr(line.rfind(')') + 1));
   const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-  constexpr size_t first_field = 3, flags_field = 9, thread_count_field = 20, start_time_field = 22, signals_field = 31;
+  constexpr size_t first_field = 3, session_field = 6, flags_field = 9, thread_count_field = 20, start_time_field = 22,
+                   signals_field = 31;
   if (fields.size() <= signals_field - first_field) return std::nullopt;
   const auto get_number = [&](size_t field) { return std::stoull(fields[field - first_field]); };
 
@@ -54,7 +57,8 @@ std::optional<ProcessStatistics> read_statistics(pid_t pid) {
   } else if ((get_number(flags_field) & exiting_flags) != 0 || (get_number(signals_field) & sigkill_mask) != 0) {
     state = ProcessState::exiting;
   }
-  return ProcessStatistics{state, fmt::format("{}/{}", boot_id, get_number(start_time_field))};
+  return ProcessStatistics{state, fmt::format("{}/{}", boot_id, get_number(start_time_field)),
+                           static_cast<pid_t>(get_number(session_field))};
 }
 
 bool is_stopped(const ProcessIdentity& process) {
@@ -74,6 +78,17 @@ void wait_until_stopped(std::vector<ProcessIdentity>& processes, Duration timeou
     std::this_thread::sleep_for(10ms);
     std::erase_if(processes, is_stopped);
   }
+}
+
+/// The successor of an upgraded holder is killed when its parent ends, and has the node's ports and lock until it
+/// exits.
+bool has_exiting_descendant(std::span<const ProcessIdentity> session_leaders) {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc"), [&](const auto& entry) {
+    const auto pid = parse_decimal(entry.path().filename().string());
+    const auto statistics = pid ? read_statistics(static_cast<pid_t>(*pid)) : std::nullopt;
+    return statistics && statistics->state == ProcessState::exiting &&
+           std::ranges::count(session_leaders, statistics->session_id, &ProcessIdentity::pid) != 0;
+  });
 }
 
 /// Runs in a forked child, and so calls only async-signal-safe functions. Executes the program once the parent sends a
@@ -158,6 +173,11 @@ Result<size_t> stop_processes(std::span<const ProcessIdentity> processes, Durati
   wait_until_stopped(remaining, graceful_timeout);
   send_signal(remaining, SIGKILL);
   wait_until_stopped(remaining, kill_timeout);
+  const auto deadline = std::chrono::steady_clock::now() + kill_timeout;
+  while (!processes.empty() && remaining.empty() && has_exiting_descendant(processes) &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
   if (remaining.empty()) return running_count;
   return make_error("stop_failed", "process {} and {} others still run after SIGKILL", remaining.front().pid,
                     remaining.size() - 1);
