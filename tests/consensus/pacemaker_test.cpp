@@ -30,7 +30,8 @@ TEST(PacemakerTest, ArchiveWithoutLiveProducerEntersHigherView) {
   EXPECT_FALSE(pacemaker.get_own_request());
 }
 
-TEST(PacemakerTest, CertifiedViewsThatFailReachEveryCandidateAndTheCentralOnesFirst) {
+/// Returns the leaders of failing certified views until every candidate has led. Domain 0 is the most central.
+std::vector<uint32_t> list_failing_leaders(const std::function<void(Pacemaker&, uint32_t leader_index)>& fail_leader) {
   constexpr uint32_t producer_count = 8;
   const TestChain chain({.producer_count = producer_count});
   const NodeId self = make_producer_id(7);
@@ -48,17 +49,31 @@ TEST(PacemakerTest, CertifiedViewsThatFailReachEveryCandidateAndTheCentralOnesFi
 
   std::vector<uint32_t> leader_indexes;
   View view = 1;
-  while (std::set(leader_indexes.begin(), leader_indexes.end()).size() < producer_count) {
-    ASSERT_LT(leader_indexes.size(), 3 * producer_count);
+  while (std::set(leader_indexes.begin(), leader_indexes.end()).size() < producer_count &&
+         leader_indexes.size() < 3 * producer_count) {
     pacemaker.raise_view(view, {});
     leader_indexes.push_back(context.chain.get_leader(view));
     simulator.run_for(200ms);
-    for (uint32_t index = 0; index < self.index; ++index) ASSERT_TRUE(pacemaker.handle_status(index, {}));
-    pacemaker.suspect_leader("it is faulty", true);
-    pacemaker.update_view({.is_certified = true, .is_leading = true});
+    for (uint32_t index = 0; index < self.index; ++index) EXPECT_TRUE(pacemaker.handle_status(index, {}));
+    fail_leader(pacemaker, leader_indexes.back());
+    pacemaker.update_view({.is_certified = true});
     view = pacemaker.get_own_request().value().view;
   }
-  EXPECT_EQ(leader_indexes[1], 4);
+  EXPECT_EQ(std::set(leader_indexes.begin(), leader_indexes.end()).size(), producer_count);
+  return leader_indexes;
+}
+
+TEST(PacemakerTest, CertifiedViewsThatFailReachEveryCandidateAndTheCentralOnesFirst) {
+  EXPECT_EQ(
+      list_failing_leaders([](Pacemaker& pacemaker, uint32_t index) { pacemaker.handle_disconnection(index); }).at(1),
+      4);
+}
+
+TEST(PacemakerTest, SuccessorOfALyingLeaderIsInAnotherFailureDomain) {
+  EXPECT_EQ(list_failing_leaders([](Pacemaker& pacemaker, uint32_t) {
+              pacemaker.suspect_leader("it is faulty", true);
+            }).at(1),
+            1);
 }
 
 }  // namespace

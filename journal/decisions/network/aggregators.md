@@ -65,3 +65,21 @@ deployment until it adds some.
 - An aggregator that drops votes is not named. Its validators' votes count only on the relays' path.
 - Large proofs are still paced for the relays.
 - No latency and no validator's whole CPU time was measured with real processes.
+
+## Later: spreading, and dropped votes
+
+2027-01-10. Each validator now draws a rank for each domain, and takes the first within 4 ms of the nearest. A rotation by index would be exact for four
+equal domains, but gives two of four a ratio of 3 to 1.
+
+A certificate has only the fastest two-thirds, so it cannot tell a validator that its vote was dropped. The leader samples one random ballot every 1 to 2 s
+instead, verifies each aggregator's total, and publishes the signers: 500 bytes for 4,000 validators. Only that option was built.
+
+| Option, not built | Why not |
+|---|---|
+| The leader names an aggregator with few votes | It does not know who subscribes to which, and a liar would keep some votes |
+| Compare with the relays' provisional sums | They are unverified, so a lying relay could drive its group from every aggregator |
+| The aggregator acknowledges each vote | A liar acknowledges too |
+
+`AggregatorTest.ValidatorsLeaveAnAggregatorThatDropsVotesAndNoOther` has every validator gone within 7 s. An aggregator that delays sums by under 1 s is still not left; the relays bound that delay.
+
+The search for a fallback was not changed. Faulty relays delay nothing while an aggregator works, and still cost seconds without one.

@@ -21,10 +21,20 @@ void LossDetector::add_sample(TimePoint time, Height executed_height, Height fin
   }
 }
 
+void DeliveryFrontier::record_delivery(uint32_t failure_domain, TimePoint send_time) {
+  if (failure_domain != newest_domain_)
+    current_.confirmed_send_time =
+        std::max(current_.confirmed_send_time, std::min(send_time, current_.newest_send_time));
+  if (send_time <= current_.newest_send_time) return;
+  current_.newest_send_time = send_time;
+  newest_domain_ = failure_domain;
+}
+
 void DeliveryFrontier::handle_tick(TimePoint now) {
-  samples_.push_back({now, newest_send_time_});
+  current_.time = now;
+  samples_.push_back(current_);
   while (samples_.front().time + receipt_skew_max <= now) {
-    cutoff_time_ = samples_.front().newest_send_time - lane_skew_max;
+    settled_ = samples_.front();
     samples_.pop_front();
   }
 }

@@ -8,9 +8,6 @@
 
 namespace proofledger {
 
-/// Transactions that reach different healthy producers together are executed within this time of each other.
-inline constexpr Duration lane_skew_max = 400ms;
-
 /// Distinguishes a lost transaction from slow finality. An accepted transaction is executed within a few blocks. So
 /// once blocks that were executed well after it was sent are final, and it has no receipt, it is in none of them. While
 /// ordering or finality stalls, nothing counts as lost. See journal/decisions/clients/client-retries.md.
@@ -38,20 +35,25 @@ class LossDetector {
 /// a much older attempt is late. This needs no further blocks, so it decides a second before LossDetector.
 class DeliveryFrontier {
  public:
-  void record_delivery(TimePoint send_time) { newest_send_time_ = std::max(newest_send_time_, send_time); }
+  void record_delivery(uint32_t failure_domain, TimePoint send_time);
   void handle_tick(TimePoint now);
-  /// Transactions sent before this time should have a receipt by now.
-  TimePoint get_cutoff_time() const { return cutoff_time_; }
+  /// Returns that send time, as of so long ago that every producer's receipts for the same block have arrived.
+  TimePoint get_send_time() const { return settled_.newest_send_time; }
+  /// Returns the same for the second-newest failure domain, which no single favoured lane can advance.
+  TimePoint get_confirmed_send_time() const { return settled_.confirmed_send_time; }
 
  private:
   struct Sample {
     TimePoint time;
     TimePoint newest_send_time;
+    TimePoint confirmed_send_time;
   };
 
-  TimePoint newest_send_time_{};
+  Sample current_;
+  /// Of current_.newest_send_time.
+  uint32_t newest_domain_ = 0;
   std::deque<Sample> samples_;
-  TimePoint cutoff_time_{};
+  Sample settled_;
 };
 
 }  // namespace proofledger

@@ -12,6 +12,9 @@ constexpr Duration penalty_max = 80s;
 /// As fractions of attempt_timeout: the quiet time before check_liveness() polls, and the slack of is_silent().
 constexpr int liveness_interval_divisor = 20;
 constexpr int silence_margin_divisor = 8;
+/// Of two transactions that reach healthy producers together, one can be two blocks later, and more behind queues.
+constexpr Duration lane_skew_min = 130ms;
+constexpr Duration lane_skew_max = 400ms;
 constexpr int idle_poll_interval_factor = 8;
 /// The smallest sample whose median one lying producer cannot choose.
 constexpr size_t height_report_count_min = 3;
@@ -75,6 +78,15 @@ bool ProducerPool::is_silent(uint32_t index) const {
   const Duration timeout =
       producer.link.find_upper_bound().value_or(timeout_max) + settings_.attempt_timeout / silence_margin_divisor;
   return get_time() - *producer.silence_start_time >= std::min(timeout, timeout_max);
+}
+
+Duration ProducerPool::get_usual_lane_skew(uint32_t index) const {
+  const Duration round_trip = producers_[index].link.find_upper_bound().value_or(settings_.attempt_timeout);
+  return std::min(lane_skew_min + usual_round_trip_ + 2 * round_trip, get_lane_skew_max(index));
+}
+
+Duration ProducerPool::get_lane_skew_max(uint32_t index) const {
+  return lane_skew_max + 2 * producers_[index].link.get_base();
 }
 
 bool ProducerPool::is_healthy(uint32_t index) const {

@@ -37,6 +37,12 @@ class ProducerPool {
   bool is_silent(uint32_t index) const;
   /// Returns the base round trip within which two-thirds of the producers answer, as of the last poll.
   Duration get_usual_round_trip() const { return usual_round_trip_; }
+  /// Returns by how much a healthy producer's receipt usually follows at most that of a transaction which was sent to
+  /// another at the same time.
+  Duration get_usual_lane_skew(uint32_t index) const;
+  /// Returns the same for the case that a slow leader favours the other's lane.
+  Duration get_lane_skew_max(uint32_t index) const;
+  uint32_t get_failure_domain(uint32_t index) const { return producers_[index].failure_domain; }
   bool has_pending_poll(uint32_t index) const { return producers_[index].silence_start_time.has_value(); }
   /// Returns true if the producer is connected, responsive, ready and not penalized.
   bool is_healthy(uint32_t index) const;

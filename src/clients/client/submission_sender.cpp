@@ -11,17 +11,31 @@ constexpr size_t transport_queue_size_max = size_t{1} << 20;
 /// The budget of each producer for attempts that are merely old, with no evidence of a loss: 50 a second, 32 at once.
 constexpr Duration hedge_interval = 20ms;
 constexpr int hedge_burst_count = 32;
+/// A second faulty producer would lose a resent attempt again. The budget for spare copies: 50 a second, 64 at once.
+constexpr Duration spare_interval = 20ms;
+constexpr int spare_burst_count = 64;
+/// The attempts of a failed producer are resent this many times as fast as they were sent, so that the oldest do not
+/// wait in one large block with the newest.
+constexpr int resend_speed_factor = 4;
 /// The usual round trips that a transfer takes at most: ordering, proving, two vote rounds through relays, and release.
 constexpr int transfer_round_trip_count = 8;
 /// A few submissions leave the preferred failure domain, so that a late domain is seen to be late. They are at least
 /// this far apart, in time and in sequence numbers.
 constexpr Duration reference_interval = 100ms;
 constexpr int64_t reference_sequence_interval = 8;
+/// A busy client sends them more often, while they stay far below 1% of its submissions.
+constexpr Duration busy_reference_interval = 20ms;
+constexpr int64_t busy_reference_sequence_interval = 256;
 /// If more than one in this many attempts shows another sender to be refused, the producer refuses regardless of
 /// sender.
 constexpr size_t attempts_per_throttle = 32;
 constexpr size_t throttle_credit_max = 2048 * attempts_per_throttle;
 constexpr Duration unroutable_delay = 100ms;
+
+/// `entry` must be among the attempts of a link.
+TimePoint get_send_time(const SubmissionEntry& entry) {
+  return TimePoint(TimePoint::duration(entry.queue_key));
+}
 
 size_t hash_route(const Transaction& transaction) {
   const uint64_t value =
@@ -155,13 +169,17 @@ void SubmissionSender::send_backlogs(const std::vector<uint32_t>& producers, Tim
 
 std::optional<uint32_t> SubmissionSender::take_reference_producer(const SubmissionEntry& entry, uint32_t routed_index,
                                                                   TimePoint now) {
-  if (!settings_.preferred_failure_domain || entry.producer_index || now < next_reference_time_ ||
-      entry.sequence < next_reference_sequence_ ||
-      links_[routed_index].attempts.get_front_before(now - lane_skew_max) == nullptr) {
+  const auto is_due = [&](Duration interval, int64_t sequence_interval) {
+    return now >= reference_time_ + interval && entry.sequence >= reference_sequence_ + sequence_interval;
+  };
+  if (!settings_.preferred_failure_domain || entry.producer_index ||
+      !(is_due(reference_interval, reference_sequence_interval) ||
+        is_due(busy_reference_interval, busy_reference_sequence_interval)) ||
+      links_[routed_index].attempts.get_front_before(now - pool_.get_usual_lane_skew(routed_index)) == nullptr) {
     return std::nullopt;
   }
-  next_reference_time_ = now + reference_interval;
-  next_reference_sequence_ = entry.sequence + reference_sequence_interval;
+  reference_time_ = now;
+  reference_sequence_ = entry.sequence;
   return choose_outside_domain(entry, routed_index, now);
 }
 
@@ -183,7 +201,8 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   const AccountId sender = entry.submission.transaction.sender;
   entry.is_resent = entry.producer_index.has_value();
   if (entry.is_resent) ++statistics_.resend_count;
-  entry.producer_index = index;
+  const std::optional<uint32_t> previous_index = std::exchange(entry.producer_index, index);
+  if (entry.leaves_domain && entry.has_abandoned_attempt) send_spare_copy(entry, previous_index.value(), now);
   entry.is_sent = true;
   entry.leaves_domain = false;
   entry.height_at_send = pool_.get_polled_height();
@@ -197,6 +216,23 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   link.batch_weight += is_governance_change(operation) ? submit_transaction_count_max : get_weight(operation);
   if (link.batch_weight >= submit_transaction_count_max) send_batch(*index);
   if (!has_capacity(sender, *index, now) || link.awaits_probe()) std::erase(available, *index);
+}
+
+void SubmissionSender::send_spare_copy(const SubmissionEntry& entry, uint32_t failed_index, TimePoint now) {
+  spare_budget_time_ = std::max(spare_budget_time_, now - spare_burst_count * spare_interval);
+  // Neither a crash nor an overload suggests a second fault.
+  if (spare_budget_time_ >= now || !pool_.is_connected(failed_index) ||
+      links_[failed_index].last_overload_time >= now - settings_.attempt_timeout)
+    return;
+  const std::vector<uint32_t> allowed = pool_.list_healthy_outside_domain(failed_index);
+  std::vector<uint32_t> others = pool_.list_healthy_outside_domain(*entry.producer_index);
+  std::erase_if(others,
+                [&](uint32_t index) { return std::ranges::count(allowed, index) == 0 || !is_available(index, now); });
+  if (others.empty()) return;
+  spare_budget_time_ += spare_interval;
+  ++statistics_.resend_count;
+  pool_.send_request(others[runtime_.random.draw_uint64() % others.size()],
+                     SubmitRequest{{entry.submission.transaction}});
 }
 
 void SubmissionSender::send_batch(uint32_t producer_index) {
@@ -236,7 +272,7 @@ void SubmissionSender::record_receipt(uint32_t producer_index, const SubmissionE
   link.congestion.record_receipt();
   // A producer that orders nothing still sends the receipts of duplicates, which other producers ordered.
   const bool is_due_to_attempt = !entry.has_abandoned_attempt && height > entry.height_at_send;
-  if (is_due_to_attempt) frontier_.record_delivery(TimePoint(TimePoint::duration(entry.queue_key)));
+  if (is_due_to_attempt) frontier_.record_delivery(pool_.get_failure_domain(producer_index), get_send_time(entry));
   if (is_due_to_attempt || entry.queue_key == link.attempts.get_front()->queue_key) {
     link.last_delivery_time = last_delivery_time_ = runtime_.scheduler.get_time();
     link.is_suspected = false;
@@ -250,19 +286,32 @@ void SubmissionSender::handle_disconnection(uint32_t producer_index) {
 }
 
 void SubmissionSender::requeue_attempts(uint32_t producer_index, TimePoint time, size_t count_max) {
+  std::optional<TimePoint> first_send_time;
   for (size_t count = 0; count < count_max; ++count) {
     SubmissionEntry* entry = links_[producer_index].attempts.get_front_before(time);
     if (entry == nullptr) break;
     entry->has_abandoned_attempt = true;
     entry->leaves_domain = true;
-    enqueue_entry(*entry);
+    if (!first_send_time) first_send_time = get_send_time(*entry);
+    // After a long halt, the pace must not add to it.
+    const Duration offset = std::min<Duration>(get_send_time(*entry) - *first_send_time, settings_.attempt_timeout / 3);
+    if (offset < resend_speed_factor * client_tick_interval) {
+      enqueue_entry(*entry);
+    } else {
+      delay_entry(*entry, offset / resend_speed_factor);
+    }
   }
+}
+
+TimePoint SubmissionSender::get_lateness_cutoff(uint32_t producer_index) const {
+  return std::max(frontier_.get_send_time() - pool_.get_lane_skew_max(producer_index),
+                  frontier_.get_confirmed_send_time() - pool_.get_usual_lane_skew(producer_index));
 }
 
 bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
   Link& link = links_[producer_index];
   const bool is_silent = !link.attempts.is_empty() && pool_.is_silent(producer_index);
-  const TimePoint cutoff_time = frontier_.get_cutoff_time();
+  const TimePoint cutoff_time = get_lateness_cutoff(producer_index);
   if (!is_silent && link.hedged_send_time >= cutoff_time && link.attempts.get_front_before(cutoff_time) == nullptr) {
     return false;
   }
@@ -273,7 +322,7 @@ bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
     // whose own lane is stuck refuses too, but delivers nothing.
     const Link& other = links_[index];
     if (!is_silent && other.last_overload_time >= now - settings_.attempt_timeout &&
-        other.last_delivery_time >= last_delivery_time_ - lane_skew_max)
+        other.last_delivery_time >= last_delivery_time_ - pool_.get_lane_skew_max(index))
       return false;
     if (pool_.is_healthy(index) && !pool_.is_silent(index)) ++healthy_count;
   }
@@ -294,8 +343,7 @@ void SubmissionSender::hedge_old_attempts(uint32_t producer_index, TimePoint now
   link.hedge_budget_time = std::max(link.hedge_budget_time, now - hedge_burst_count * hedge_interval);
   while (link.hedge_budget_time < now && link.attempts.get_front_before(cutoff_time) != nullptr) {
     link.hedge_budget_time += hedge_interval;
-    link.hedged_send_time =
-        std::min(link.hedged_send_time, TimePoint(TimePoint::duration(link.attempts.get_front()->queue_key)));
+    link.hedged_send_time = std::min(link.hedged_send_time, get_send_time(*link.attempts.get_front()));
     requeue_attempts(producer_index, cutoff_time, 1);
   }
 }
@@ -307,8 +355,9 @@ void SubmissionSender::detect_losses(uint32_t producer_index, TimePoint now) {
 
   const bool is_delivering = link.last_delivery_time > overdue_time;
   // A producer that still delivers may only have a long queue, so it gets one more attempt_timeout.
-  const TimePoint cutoff_time = is_delivering ? pool_.get_loss_cutoff_time() - settings_.attempt_timeout
-                                              : std::max(pool_.get_loss_cutoff_time(), frontier_.get_cutoff_time());
+  const TimePoint cutoff_time = is_delivering
+                                    ? pool_.get_loss_cutoff_time() - settings_.attempt_timeout
+                                    : std::max(pool_.get_loss_cutoff_time(), get_lateness_cutoff(producer_index));
   const bool has_losses = link.attempts.get_front_before(cutoff_time) != nullptr;
   const bool has_failed = !pool_.is_responsive(producer_index) || (has_losses && !is_delivering);
   const bool has_alternative = std::ranges::any_of(

@@ -73,6 +73,9 @@ class SubmissionSender {
                                                 TimePoint now) const;
   /// Returns a producer outside the preferred failure domain if a sample of the latency there is due.
   std::optional<uint32_t> take_reference_producer(const SubmissionEntry& entry, uint32_t routed_index, TimePoint now);
+  /// Sends a copy of `entry`, whose attempt at `failed_index` was abandoned, to a third failure domain. It is no
+  /// attempt.
+  void send_spare_copy(const SubmissionEntry& entry, uint32_t failed_index, TimePoint now);
   void send_throttled_entries();
   void send_backlogs(const std::vector<uint32_t>& producers, TimePoint now);
   /// Starts an attempt of `entry` or delays it. Removes a producer from `available` once it has no capacity.
@@ -80,6 +83,8 @@ class SubmissionSender {
   void send_batch(uint32_t producer_index);
   /// Queues at most `count_max` attempts sent before `time`.
   void requeue_attempts(uint32_t producer_index, TimePoint time, size_t count_max = SIZE_MAX);
+  /// Returns the time before which the attempts at the producer should have receipts by now.
+  TimePoint get_lateness_cutoff(uint32_t producer_index) const;
   /// Returns true if the producer is silent or late, and at least two-thirds of the others are healthy.
   bool is_outlier(uint32_t producer_index, TimePoint now);
   /// Moves all attempts of the producer, and new traffic, to the others.
@@ -101,8 +106,11 @@ class SubmissionSender {
   DeliveryFrontier frontier_;
   /// Of any producer.
   TimePoint last_delivery_time_;
-  TimePoint next_reference_time_;
-  int64_t next_reference_sequence_ = 0;
+  /// The time up to which the budget for spare copies is spent.
+  TimePoint spare_budget_time_;
+  /// Of the last submission that left the preferred failure domain as a sample.
+  TimePoint reference_time_ = TimePoint::min();
+  int64_t reference_sequence_ = INT64_MIN;
   bool is_stopped_ = false;
   /// Makes different clients spread the same senders differently.
   uint32_t routing_offset_;

@@ -14,6 +14,9 @@ constexpr int leader_delay_divisor = 40;
 constexpr int serving_delay_divisor = 3;
 /// The average is limited to this multiple of leader_delay_max_, so that it is below that 5.5 s after any fault.
 constexpr int average_delay_factor_max = 4;
+/// The average is at least this fraction of the current delay, so 105 ms end a view at once by default. With the
+/// allowance and the probes' interval, that takes a pause as long as the one that counts as silence.
+constexpr int peak_delay_divisor = 7;
 constexpr Duration grace_duration = 500ms;
 /// A slow link or CPU interrupts a producer for less time.
 constexpr Duration outage_duration_min = 1s;
@@ -52,6 +55,8 @@ void DegradationMonitor::update() {
     }
     const Duration delay = compute_median_delay(index);
     producer.average_delay += (delay - producer.average_delay) * interval.count() / averaging_duration.count();
+    // A queue that grows quickly must not wait for the average.
+    producer.average_delay = std::max(producer.average_delay, delay / peak_delay_divisor);
     producer.average_delay = std::min(producer.average_delay, average_delay_factor_max * leader_delay_max_);
   }
   preference_ = compute_preference();

@@ -8,8 +8,9 @@ namespace {
 constexpr Duration custody_timeout = 800ms;
 /// A step that waits for no disk, prover or validator is overdue after this fraction of leader_timeout.
 constexpr int message_timeout_divisor = 3;
-/// The timeouts that depend on transfers of batches grow by this many usual round trips, up to the maximum.
-constexpr int transfer_round_trip_count = 4;
+/// The timeouts that depend on transfers of batches grow by this many usual round trips, and by as many usual queue
+/// delays again, up to the maximum.
+constexpr int transfer_round_trip_count = 2;
 constexpr Duration transfer_duration_max = 8s;
 constexpr Duration ordering_timeout = 2s;
 constexpr Duration forward_timeout = 300ms;
@@ -32,8 +33,10 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
       context_.is_epoch_ending()) {
     full_tail_time_ = now;
   }
+  const DelayMeter& delays = context_.delay_meter;
   transfer_duration_ =
-      std::min(transfer_round_trip_count * context_.delay_meter.get_usual_round_trip(), transfer_duration_max);
+      std::min(transfer_round_trip_count * (delays.get_usual_round_trip() + delays.get_usual_queue_delay()),
+               transfer_duration_max);
   context_.change_guard.drop_unsafe_batches();
   bool is_any_lane_stalled = false;
   for (uint32_t index = 0; index < lanes_.size(); ++index) is_any_lane_stalled |= is_lane_stalled(index);

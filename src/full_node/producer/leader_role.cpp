@@ -6,7 +6,8 @@
 namespace proofledger {
 namespace {
 
-/// How long a new leader waits for the other holders' custody certificates.
+/// How long a new leader waits for the other holders' custody certificates. After a working view it has had their
+/// attestations all along, so the time of the Join counts.
 constexpr Duration report_timeout = 150ms;
 /// How long it then tries to fetch the ancestry of a certified block.
 constexpr Duration ancestry_timeout = 500ms;
@@ -15,6 +16,7 @@ constexpr Duration ancestry_timeout = 500ms;
 constexpr Duration order_ahead_duration = 450ms;
 constexpr int64_t order_ahead_count_min = 2;
 constexpr int64_t order_ahead_count_max = 16;
+/// Custody is slow if it trails the tip by this many blocks more than are ordered in a usual round trip.
 constexpr Height custody_lag_max = 4;
 /// A faulty leader can leave its successor thousands of blocks that no other holder has.
 constexpr Height kept_uncertified_count_max = 256;
@@ -54,7 +56,9 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
     if (linkage.state == Linkage::State::rejected) return std::nullopt;
   }
   const Duration elapsed = context_.holder.get_time() - start_time_;
-  if (is_awaiting_reports() && !have_holders_reported()) return std::nullopt;
+  const Duration report_wait = elapsed + (follows_working_view_ ? view_.join_duration : 0s);
+  if (is_awaiting_reports_ && report_wait < report_timeout && !have_holders_reported()) return std::nullopt;
+  is_awaiting_reports_ = false;
 
   // After a working view, the custody certificate of a locked block is known here unless a faulty leader has hidden it.
   // So missing blocks without one are not awaited. If they are locked, this view fails, and the next leader keeps them.
@@ -94,8 +98,11 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
   return std::nullopt;
 }
 
-bool LeaderRole::is_awaiting_reports() const {
-  return !has_selected_tail_ && context_.holder.get_time() < start_time_ + report_timeout;
+bool LeaderRole::is_preparing_view() const {
+  const bool is_ordering_backlog = block_count_ != 0 && block_count_ < backlog_block_count &&
+                                   context_.pool.get_transaction_count() >= backlog_block_size_;
+  // A leader that lacks the base, or has no room for the backlog, must still propose.
+  return (is_awaiting_reports_ || is_ordering_backlog) && context_.holder.get_time() < start_time_ + 2 * report_timeout;
 }
 
 bool LeaderRole::have_holders_reported() const {
@@ -122,12 +129,14 @@ void LeaderRole::drop_unprovable_blocks() {
 }
 
 Height LeaderRole::find_due_height(const Progress& progress) const {
-  const int64_t block_count = order_ahead_duration / std::max(context_.get_block_interval(), Duration(1));
+  const Duration interval = std::max(context_.get_block_interval(), Duration(1));
+  const int64_t block_count = order_ahead_duration / interval;
   const Height height = progress.proven_height + std::clamp(block_count, order_ahead_count_min, order_ahead_count_max);
   // A commit needs custody of its justify's whole order tip, so that tip must not outrun slow disks.
   const Height available_height = context_.custody.get_available_height();
+  const Height lag_max = custody_lag_max + context_.delay_meter.get_usual_base_round_trip() / interval;
   const bool is_custody_slow =
-      progress.ordered_height > available_height || context_.tree.get_tip().height > available_height + custody_lag_max;
+      progress.ordered_height > available_height || context_.tree.get_tip().height > available_height + lag_max;
   return is_custody_slow ? std::min(height, available_height) : height;
 }
 

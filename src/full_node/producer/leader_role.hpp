@@ -29,8 +29,8 @@ class LeaderRole {
                                                    const Progress& progress) const;
 
   bool has_selected_tail() const { return has_selected_tail_; }
-  /// Returns true until the tail is selected, or the time for the holders' reports has passed.
-  bool is_awaiting_reports() const;
+  /// Returns true, for a limited time, until the holders have reported and the backlog of the view change is ordered.
+  bool is_preparing_view() const;
 
  private:
   std::optional<BlockKey> select_tail(std::span<const BlockKey> inherited_tips,
@@ -48,6 +48,7 @@ class LeaderRole {
   ActiveView view_;
   bool follows_working_view_;
   TimePoint start_time_;
+  bool is_awaiting_reports_ = true;
   bool has_selected_tail_ = false;
   std::optional<TimePoint> last_block_time_;
   uint64_t block_count_ = 0;

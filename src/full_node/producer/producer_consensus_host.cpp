@@ -50,7 +50,7 @@ void ProducerNode::set_locked_blocks(std::vector<BlockKey> blocks) {
 }
 
 bool ProducerNode::is_selecting_tail() const {
-  return sequencer_.get_leader() && sequencer_.get_leader()->is_awaiting_reports();
+  return sequencer_.get_leader() && sequencer_.get_leader()->is_preparing_view();
 }
 
 bool ProducerNode::is_proving_inherited_blocks() const {

@@ -5,6 +5,8 @@ namespace {
 
 /// A holder accepts this many times a lane's own limit from it, because it may execute later than the sender does.
 constexpr size_t pooled_backlog_factor = 4;
+/// It keeps this many manifests of a sender whose view has not started here.
+constexpr size_t early_order_count_max = 16;
 
 std::vector<BlockKey> list_unfinalized_blocks(const ReplicaStores& stores) {
   return stores.block_store->list_blocks(stores.header_store->get_last_header().height + 1);
@@ -103,6 +105,9 @@ void Sequencer::start_view(const ActiveView& view) {
   } else {
     monitor_.emplace(context_, view);
     custody_.resend_attestations(view.leader);
+    for (BlockOrder& order : std::exchange(early_orders_[view.leader], {})) {
+      if (order.view == view.view) tree_.add_manifest(std::move(order.manifest));
+    }
   }
 }
 
@@ -312,9 +317,15 @@ Status Sequencer::handle_status(uint32_t sender_index, HolderStatus status) {
 
 Status Sequencer::handle_block_order(uint32_t sender_index, BlockOrder order) {
   PROOFLEDGER_RETURN_IF_ERROR(validate_manifest(order.manifest));
-  // The order can overtake the view certificate. Its manifest is then fetched when the view starts here.
   announced_heads_[sender_index] = {order.view, order.manifest.compute_key()};
-  if (!view_ || order.view != view_->view || sender_index != view_->leader) return {};
+  if (!view_ || order.view > view_->view) {
+    // The order can overtake the view certificate.
+    std::deque<BlockOrder>& orders = early_orders_[sender_index];
+    if (orders.size() == early_order_count_max) orders.pop_front();
+    orders.push_back(std::move(order));
+    return {};
+  }
+  if (order.view != view_->view || sender_index != view_->leader) return {};
   tree_.add_manifest(std::move(order.manifest));
   holder_context_.request_update();
   return {};

@@ -152,6 +152,8 @@ class Sequencer final : public SubmissionSink {
   std::optional<LeaderMonitor> monitor_;
   /// For each holder, the last view in which it announced a head, and that head.
   std::vector<std::pair<View, BlockKey>> announced_heads_;
+  /// By sender: its latest orders for a view that has not started here.
+  std::map<uint32_t, std::deque<BlockOrder>> early_orders_;
   /// The head and tree revision for which missing_manifest_ was computed.
   std::pair<BlockKey, uint64_t> followed_head_;
   std::optional<BlockKey> missing_manifest_;

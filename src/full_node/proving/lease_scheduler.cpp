@@ -17,6 +17,9 @@ constexpr auto catch_up_cost = 700ns;
 /// About what its state tree needs to move back over a transaction and forward again.
 constexpr auto rewind_cost = 1500ns;
 constexpr Duration rewind_wait_max = 600ms;
+/// Covers the verification of the view certificate.
+constexpr Duration view_report_delay = 20ms;
+constexpr Duration excess_delay_max = 100ms;
 
 }  // namespace
 
@@ -223,8 +226,14 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
   std::vector<Candidate> candidates;
   for (const uint32_t index : holder.chain->leader_candidates) {
     const HolderStatus& status = holder.peers.get_status(index);
+    // A holder's status names the view a round trip after its start. Meanwhile the leader would lease all to itself.
+    const bool is_in_view =
+        status.view == view_ ||
+        holder.get_time() < start_time_ + holder.peers.get_base_round_trip(index) + view_report_delay;
+    // Its queue may still be growing, and the lease would hold up all later blocks.
+    const bool is_slow = holder.peers.get_excess_delay(index) > std::max(lease_duration_, excess_delay_max);
     const bool is_following =
-        index == holder.self_index || (holder.peers.is_responsive(index) && status.view == view_ &&
+        index == holder.self_index || (holder.peers.is_responsive(index) && is_in_view && !is_slow &&
                                        status.durable_height + durable_lag_max >= height);
     if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
       candidates.push_back({index, status.prover_thread_count,

@@ -57,6 +57,7 @@ class LeaseScheduler {
   LeaseTable& table_;
   BlockMerger& merger_;
   View view_;
+  TimePoint start_time_ = context_.holder.get_time();
   std::function<void(const LeaseGrant&)> apply_grant_;
   /// The expected duration of the latest lease, which scales the candidates' slowdowns.
   Duration lease_duration_{};

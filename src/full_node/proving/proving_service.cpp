@@ -7,6 +7,8 @@ namespace {
 constexpr Duration stall_timeout_min = 2s;
 /// Rounds of repeated leases that a leader needs to reach most producers.
 constexpr int stall_lease_round_count = 4;
+constexpr size_t early_grant_count_max = 32;
+constexpr size_t early_lease_count_max = 256;
 
 }  // namespace
 
@@ -30,6 +32,9 @@ void ProvingService::start_view(View view, uint32_t leader_index) {
   scheduler_.reset();
   table_.start_view();
   worker_.start_view(leader_index);
+  for (const LeaseGrant& grant : std::exchange(early_grants_[leader_index], {})) {
+    if (grant.view == view) std::ignore = handle_grant(leader_index, grant);
+  }
   note_progress();
 }
 
@@ -127,6 +132,12 @@ Status ProvingService::handle_message(NodeId peer, ByteSpan message) {
 }
 
 Status ProvingService::handle_grant(uint32_t sender_index, const LeaseGrant& grant) {
+  if (grant.view > view_ && grant.leases.size() <= early_lease_count_max) {
+    // The grant can overtake the view certificate.
+    std::deque<LeaseGrant>& grants = early_grants_[sender_index];
+    if (grants.size() == early_grant_count_max) grants.pop_front();
+    grants.push_back(grant);
+  }
   if (view_ == 0 || grant.view != view_ || sender_index != leader_index_ ||
       grant.block.height > context_.pipeline.get_executed_height() + tail_block_count_max) {
     return {};

@@ -76,6 +76,8 @@ class ProvingService {
   ProverProbe probe_;
   std::optional<LeaseScheduler> scheduler_;
   View view_ = 0;
+  /// By sender: its latest grants for a view that has not started here.
+  std::map<uint32_t, std::deque<LeaseGrant>> early_grants_;
   uint32_t leader_index_ = 0;
   Height proven_height_ = 0;
   Height leased_height_ = 0;

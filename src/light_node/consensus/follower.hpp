@@ -42,6 +42,7 @@ class FollowerListener {
   /// Called for each copy of a recent, authentic proposal.
   virtual void on_proposal_delivered(NodeId /*peer*/, bool /*is_first_copy*/) {}
   virtual void on_pong(NodeId /*peer*/, const Pong& /*pong*/) {}
+  virtual void on_slow_notice(NodeId /*peer*/, const SlowNotice& /*notice*/) {}
   /// For an aggregator, with the votes of a subscriber.
   virtual Status on_votes(NodeId /*peer*/, const VoteBatch& /*batch*/) { return {}; }
   /// A path of this node's own challenge has arrived.

@@ -94,6 +94,10 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
             if (is_aggregator && guard_.try_admit(peer)) context_.send(peer, Pong{ping.nonce});
             return Status();
           },
+          [&](SlowNotice& notice) {
+            if (is_upstream && peer.role == NodeRole::producer) listener_.on_slow_notice(peer, notice);
+            return Status();
+          },
           [&](Pong& pong) {
             listener_.on_pong(peer, pong);
             return Status();
@@ -304,6 +308,7 @@ Status Follower::handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_hea
   if (!check_sync_state(heartbeat.state) || heartbeat.tallies.size() > sync_ballot_count_max ||
       heartbeat.aggregation_faults.excluded_voters.bits.size() > bitmap_size ||
       heartbeat.aggregation_faults.faulty_aggregators.size() > aggregator_count_max ||
+      (heartbeat.sum_sample && heartbeat.sum_sample->signers.bits.size() != bitmap_size) ||
       std::ranges::any_of(heartbeat.tallies,
                           [&](const Tally& tally) { return tally.counted.bits.size() != bitmap_size; })) {
     return {};

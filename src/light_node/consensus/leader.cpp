@@ -245,6 +245,7 @@ void Leader::send_heartbeat() {
   }
 
   sent_faults_ = heartbeat.aggregation_faults;
+  heartbeat.sum_sample = aggregator.get_sums().take_sample();
   if (now >= confirmation_time_ + confirmation_interval) {
     for (const auto& [holder_index, confirmation] : confirmations_) heartbeat.confirmations.push_back(confirmation);
     heartbeat.confirmations = select_confirmation_quorum(context.chain, view_, std::move(heartbeat.confirmations));

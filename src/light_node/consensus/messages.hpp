@@ -153,6 +153,7 @@ struct Heartbeat {
   SyncState state;
   std::vector<Tally> tallies;
   AggregationFaults aggregation_faults;
+  std::optional<SumSample> sum_sample;
   /// Provisional sums suffice, so forwarders need not verify votes. See VoteAggregator::set_verification_deferred().
   bool defers_verification = false;
   /// Of a release quorum, about once a second, and otherwise empty.
@@ -228,7 +229,7 @@ using ConsensusMessage =
     std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal, ViewCertificate,
                  SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport, ChallengePaths, HeaderRequest,
                  HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, VoteSum, LockReport,
-                 ViewReport, Acknowledgement, LockProof, LockClaim>;
+                 ViewReport, Acknowledgement, LockProof, LockClaim, SlowNotice>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);

@@ -178,6 +178,14 @@ bool Pacemaker::is_central(uint32_t producer_index) const {
   return is_preferred(producer_index) && !(is_view_certified_ && is_remote(producer_index, 1));
 }
 
+void Pacemaker::note_suspect_domain() {
+  const std::vector<ProducerMember>& producers = context_.chain.membership.producers;
+  const uint32_t domain = producers[context_.chain.get_leader(view_)].failure_domain;
+  for (const uint32_t index : context_.chain.leader_candidates) {
+    if (producers[index].failure_domain == domain) recent_leaders_.insert(index);
+  }
+}
+
 bool Pacemaker::update_remoteness() {
   const TimePoint now = context_.get_time();
   if (has_view_finality_ && now >= view_time_ + stable_view_duration) recent_leaders_.clear();
@@ -212,10 +220,10 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
     return Suspicion{"the leader is stopping"};
   }
   if (now < reported_reason_end_ && now >= view_time_ + view_duration_min) {
-    if (reported_reason_end_ == TimePoint::max()) return Suspicion{reported_reason_};
+    if (reported_reason_end_ == TimePoint::max()) return Suspicion{reported_reason_, nullptr, true};
     // The reporters' timeouts are constants. They all back off here, by as much as the progress timeout has.
     const Duration backoff = progress_timeout_.get_duration(now) - context_.settings.progress_timeout;
-    if (now >= reported_reason_start_ + backoff) return Suspicion{reported_reason_, &progress_timeout_};
+    if (now >= reported_reason_start_ + backoff) return Suspicion{reported_reason_, &progress_timeout_, true};
   }
 
   const Duration timeout_min =
@@ -226,7 +234,7 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
     return Suspicion{"the view has no certificate", &progress_timeout_};
   }
   if (progress.is_certified && progress.waiting_since && now >= *progress.waiting_since + timeout) {
-    return Suspicion{"finality has stalled", &progress_timeout_};
+    return Suspicion{"finality has stalled", &progress_timeout_, true};
   }
   if (progress.is_certified && std::ranges::count(preference_.slow_indexes, leader) != 0 &&
       !replacement_interval_.is_running(now) && is_preferred(context_.chain.get_leader(find_next_live_view()))) {
@@ -292,6 +300,7 @@ void Pacemaker::update_view(const Progress& progress) {
     const bool was_suspecting = suspicion_.has_value();
     suspicion_ = find_suspicion(progress);
     if (suspicion_) {
+      if (suspicion_->implicates_domain) note_suspect_domain();
       set_own_request(choose_next_view());
       if (own_request_->view > find_next_live_view()) has_skipped_rotations_ = true;
       if (!was_suspecting)

@@ -89,6 +89,8 @@ class Pacemaker {
     std::string reason;
     /// The timeout that expired, if any.
     AdaptiveTimeout* timeout = nullptr;
+    /// True if the cause could not be seen in the other producers of the leader's failure domain until they lead.
+    bool implicates_domain = false;
   };
 
   bool is_live(uint32_t producer_index) const;
@@ -101,6 +103,8 @@ class Pacemaker {
   bool is_remote(uint32_t producer_index, int margin_count) const;
   /// Returns true if the producer is preferred and, unless the view is uncertified, not remote.
   bool is_central(uint32_t producer_index) const;
+  /// Keeps the candidates in the leader's failure domain from being chosen for their location.
+  void note_suspect_domain();
   /// Returns true if the leader has been remote for remote_duration_max.
   bool update_remoteness();
   std::optional<Suspicion> find_suspicion(const Progress& progress);

@@ -26,6 +26,8 @@ struct ActiveView {
   uint32_t leader = 0;
   /// Every proposal of the view extends this block.
   BlockReference base;
+  /// How long this producer was in the view before it had that certificate.
+  Duration join_duration{};
 };
 
 /// The producer's block pipeline, as consensus sees it. Called on the protocol thread; it may call back.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration tick_interval = 25ms;
 constexpr Duration status_interval = 100ms;
+constexpr Duration slow_notice_interval = 250ms;
 constexpr Duration voter_report_interval = 1s;
 /// A proposal is overdue this fraction of leader_timeout after the leader's pacing allows it.
 constexpr int proposal_timeout_divisor = 5;
@@ -84,7 +85,14 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   void set_leader_preference(LeaderPreference preference) override {
-    context_.links.set_slow(std::ranges::count(preference.slow_indexes, context_.self.index) != 0);
+    const bool is_slow = std::ranges::count(preference.slow_indexes, context_.self.index) != 0;
+    context_.links.set_slow(is_slow);
+    if (is_slow && context_.get_time() >= next_slow_notice_time_) {
+      next_slow_notice_time_ = context_.get_time() + slow_notice_interval;
+      for (const NodeId peer : context_.links.list_subscribers()) {
+        if (peer.role == NodeRole::validator) context_.send(peer, SlowNotice{2 * slow_notice_interval / 1ms});
+      }
+    }
     pacemaker_.set_preference(std::move(preference));
   }
 
@@ -453,6 +461,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     if (view != entered_view_) {
       previous_view_ = std::exchange(entered_view_, view);
       entry_rank_ = follower_.get_highest_certificate().vote.rank;
+      entry_time_ = context_.get_time();
       leader_.reset();
       stall_detector_ = {};
       waiting_since_.reset();
@@ -519,7 +528,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
         ++started_view_count_;
         context_.runtime.logger.info("view {} started: leader producer-{}, base height {}", view, leader,
                                      join.base_tip.height);
-        host_.on_view_started({(context_.chain.membership.epoch << view_bit_count) + view, leader, join.base_tip});
+        host_.on_view_started({(context_.chain.membership.epoch << view_bit_count) + view, leader, join.base_tip,
+                               context_.get_time() - entry_time_});
       }
     }
     // A certificate from before the active view can be above its base, and yet be abandoned.
@@ -610,6 +620,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   View previous_view_ = 0;
   /// Rank of the highest certificate when entered_view_ was entered.
   Rank entry_rank_;
+  TimePoint entry_time_;
   Hash join_digest_;
   std::optional<EndorsedJoin> endorsed_join_;
   View reported_view_ = 0;
@@ -624,6 +635,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   View equivocation_view_ = 0;
   std::optional<ViewRequest> sent_request_;
   TimePoint next_status_time_ = TimePoint::min();
+  TimePoint next_slow_notice_time_ = TimePoint::min();
   TimePoint next_voter_report_time_ = TimePoint::min();
   TimePoint next_sync_time_ = TimePoint::min();
   std::optional<TimePoint> update_time_;

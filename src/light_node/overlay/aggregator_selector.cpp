@@ -9,10 +9,20 @@ namespace {
 constexpr Duration ping_interval = 2s;
 /// A pong can wait behind a proposal, so the minimum of this many samples counts.
 constexpr size_t sample_count_max = 4;
-constexpr Duration switch_gain_min = 5ms;
-/// An aggregator is suspended once this many consecutive proposals have arrived only from other upstreams.
-constexpr uint32_t miss_count_max = 8;
-constexpr Duration suspension_duration = 30s;
+/// A domain is as near as the nearest one if its round trip is at most this much longer, or twice that while selected.
+constexpr Duration distance_margin = 4ms;
+/// An aggregator is suspended once this many consecutive proposals, over at least this time, have arrived only from
+/// other upstreams.
+constexpr uint32_t miss_count_max = 3;
+constexpr Duration miss_duration_max = 300ms;
+/// So it is once two consecutive samples, or lastingly over a third of them, lack this validator's vote.
+constexpr uint32_t drop_score_step = 2;
+constexpr uint32_t drop_score_max = 4;
+/// The ballots of over 3 s.
+constexpr size_t vote_digest_count_max = 64;
+/// A suspension that follows the last one within its duration is four times as long.
+constexpr Duration suspension_duration_min = 30s;
+constexpr Duration suspension_duration_max = 32min;
 /// The required deliveries quadruple with each fetch, so an aggregator that withholds at intervals delays under 1% of
 /// the proposals. They return to the minimum after the maximum without a fetch.
 constexpr uint64_t required_delivery_count_min = 4;
@@ -22,12 +32,18 @@ constexpr uint64_t required_delivery_count_max = 1024;
 
 AggregatorSelector::AggregatorSelector(const Runtime& runtime, const ChainContext& chain, uint32_t validator_index,
                                        std::function<void(NodeId, Ping)> send_ping)
-    : runtime_(runtime), send_ping_(std::move(send_ping)), required_delivery_count_(required_delivery_count_min) {
+    : runtime_(runtime),
+      validator_index_(validator_index),
+      send_ping_(std::move(send_ping)),
+      required_delivery_count_(required_delivery_count_min) {
   const std::vector<AggregatorMember>& members = chain.membership.aggregators;
   for (uint32_t index = 0; index < members.size(); ++index) {
-    if (!members[index].is_vacant()) domains_[members[index].failure_domain].push_back(make_aggregator_id(index));
+    if (!members[index].is_vacant())
+      domains_[members[index].failure_domain].aggregators.push_back(make_aggregator_id(index));
   }
-  for (auto& [failure_domain, aggregators] : domains_) {
+  for (auto& [failure_domain, domain] : domains_) {
+    domain.rank = runtime.random.draw_uint64();
+    std::vector<NodeId>& aggregators = domain.aggregators;
     std::ranges::rotate(aggregators, aggregators.begin() + validator_index % std::ssize(aggregators));
     for (const NodeId aggregator : aggregators) candidates_[aggregator] = {};
   }
@@ -37,9 +53,7 @@ AggregatorSelector::AggregatorSelector(const Runtime& runtime, const ChainContex
 void AggregatorSelector::set_connected(NodeId aggregator, bool is_connected) {
   const auto entry = candidates_.find(aggregator);
   if (entry == candidates_.end()) return;
-  Candidate& candidate = entry->second;
-  candidate = {
-      .dial_time = candidate.dial_time, .is_connected = is_connected, .suspension_end = candidate.suspension_end};
+  entry->second = {.dial_time = entry->second.dial_time, .is_connected = is_connected};
 }
 
 void AggregatorSelector::handle_pong(NodeId aggregator, const Pong& pong) {
@@ -66,8 +80,32 @@ void AggregatorSelector::note_delivery(NodeId peer, bool is_fetched) {
     required_delivery_count_ = std::min(4 * required_delivery_count_, required_delivery_count_max);
     delivery_count_ = 0;
   }
-  if (++miss_count_ >= miss_count_max)
-    candidates_.at(*selected_).suspension_end = runtime_.scheduler.get_time() + suspension_duration;
+  const TimePoint now = runtime_.scheduler.get_time();
+  if (miss_count_++ == 0) first_miss_time_ = now;
+  if (miss_count_ >= miss_count_max && now >= first_miss_time_ + miss_duration_max)
+    suspend_selected("delivers no proposals");
+}
+
+void AggregatorSelector::note_vote(const Hash& digest) {
+  if (vote_digests_.size() == vote_digest_count_max) vote_digests_.pop_front();
+  vote_digests_.push_back(digest);
+}
+
+void AggregatorSelector::handle_sample(const SumSample& sample) {
+  if (std::ranges::count(vote_digests_, sample.digest) == 0) return;
+  drop_score_ =
+      sample.signers.contains(validator_index_) ? std::max(drop_score_, 1U) - 1 : drop_score_ + drop_score_step;
+  if (drop_score_ >= drop_score_max) suspend_selected("does not pass votes on");
+}
+
+void AggregatorSelector::suspend_selected(std::string_view reason) {
+  const TimePoint now = runtime_.scheduler.get_time();
+  Suspension& suspension = suspensions_[selected_.value()];
+  const bool is_repeated = now < suspension.end_time + suspension.duration;
+  suspension.duration =
+      std::clamp(is_repeated ? 4 * suspension.duration : 0s, suspension_duration_min, suspension_duration_max);
+  suspension.end_time = now + suspension.duration;
+  runtime_.logger.warn("leaving {} for {} s: it {}", format_node_id(*selected_), suspension.duration / 1s, reason);
 }
 
 // Another upstream can be as near to the leader as the aggregator, so a copy counts although it is not the first.
@@ -76,8 +114,9 @@ void AggregatorSelector::note_later_copy(NodeId peer) {
 }
 
 bool AggregatorSelector::is_usable(NodeId aggregator) const {
-  const Candidate& candidate = candidates_.at(aggregator);
-  return !candidate.round_trips.empty() && runtime_.scheduler.get_time() >= candidate.suspension_end &&
+  const auto suspension = suspensions_.find(aggregator);
+  return !candidates_.at(aggregator).round_trips.empty() &&
+         (suspension == suspensions_.end() || runtime_.scheduler.get_time() >= suspension->second.end_time) &&
          std::ranges::count(faulty_indexes_, aggregator.index) == 0;
 }
 
@@ -86,7 +125,7 @@ void AggregatorSelector::update_link(NodeId aggregator, bool is_needed) {
   Candidate& candidate = candidates_.at(aggregator);
   if (!is_needed) {
     if (!candidate.dial_time) return;
-    candidate = {.suspension_end = candidate.suspension_end};
+    candidate = {};
     return runtime_.transport.disconnect(aggregator);
   }
   if (!candidate.dial_time) {
@@ -113,18 +152,26 @@ std::optional<NodeId> AggregatorSelector::update_domain(const std::vector<NodeId
 }
 
 void AggregatorSelector::update_selection() {
-  std::optional<std::pair<Duration, NodeId>> nearest;
-  for (const auto& [failure_domain, aggregators] : domains_) {
-    const std::optional<NodeId> aggregator = update_domain(aggregators);
+  // By rank.
+  std::map<uint64_t, std::pair<NodeId, Duration>> choices;
+  Duration round_trip_min = Duration::max();
+  for (const auto& [failure_domain, domain] : domains_) {
+    const std::optional<NodeId> aggregator = update_domain(domain.aggregators);
     if (!aggregator) continue;
     const Duration round_trip = std::ranges::min(candidates_.at(*aggregator).round_trips);
-    const std::pair choice(aggregator == selected_ ? round_trip - switch_gain_min : round_trip, *aggregator);
-    nearest = std::min(nearest.value_or(choice), choice);
+    choices.try_emplace(domain.rank, *aggregator, round_trip);
+    round_trip_min = std::min(round_trip_min, round_trip);
   }
-  const std::optional<NodeId> aggregator = nearest ? std::optional(nearest->second) : std::nullopt;
+  const auto choice = std::ranges::find_if(choices, [&](const auto& entry) {
+    const auto& [aggregator, round_trip] = entry.second;
+    return round_trip <= round_trip_min + (aggregator == selected_ ? 2 : 1) * distance_margin;
+  });
+  const std::optional<NodeId> aggregator = choice != choices.end() ? std::optional(choice->second.first) : std::nullopt;
   if (std::exchange(selected_, aggregator) == aggregator) return;
   delivery_count_ = 0;
   miss_count_ = 0;
+  vote_digests_.clear();
+  drop_score_ = 0;
 }
 
 }  // namespace proofledger

@@ -11,7 +11,8 @@
 namespace proofledger {
 
 /// Chooses a validator's aggregator: it keeps a link to a usable one in each failure domain, measures their round
-/// trips, and selects the nearest. Validators prefer different aggregators of a domain, by their index.
+/// trips, and selects the nearest. Validators prefer different aggregators of a domain, by their index, and choose at
+/// random among domains that are equally near.
 class AggregatorSelector {
  public:
   /// Dials the preferred aggregators.
@@ -25,6 +26,9 @@ class AggregatorSelector {
   /// Notes that `peer` delivered the first copy of a proposal, because it was requested if `is_fetched`.
   void note_delivery(NodeId peer, bool is_fetched);
   void note_later_copy(NodeId peer);
+  /// Notes that the selected aggregator got this validator's signature of `digest`.
+  void note_vote(const Hash& digest);
+  void handle_sample(const SumSample& sample);
   /// Dials, measures and selects. Call it periodically, and after each of the calls above.
   void update_selection();
 
@@ -42,25 +46,41 @@ class AggregatorSelector {
     std::optional<uint64_t> nonce;
     /// The latest samples; empty while it does not answer.
     std::deque<Duration> round_trips;
-    TimePoint suspension_end = TimePoint::min();
+  };
+  struct Suspension {
+    TimePoint end_time;
+    Duration duration{};
+  };
+  struct Domain {
+    /// In the order of preference.
+    std::vector<NodeId> aggregators;
+    /// Among equally near domains, the lowest is selected.
+    uint64_t rank = 0;
   };
 
   bool is_usable(NodeId aggregator) const;
+  void suspend_selected(std::string_view reason);
   void update_link(NodeId aggregator, bool is_needed);
   /// Returns the first usable one of `aggregators`, and keeps the links to those up to it.
   std::optional<NodeId> update_domain(const std::vector<NodeId>& aggregators);
 
   Runtime runtime_;
+  uint32_t validator_index_;
   std::function<void(NodeId, Ping)> send_ping_;
-  /// By failure domain, in the order of preference.
-  std::map<uint32_t, std::vector<NodeId>> domains_;
+  std::map<uint32_t, Domain> domains_;
   std::map<NodeId, Candidate> candidates_;
+  std::map<NodeId, Suspension> suspensions_;
   std::vector<uint32_t> faulty_indexes_;
   std::optional<NodeId> selected_;
   /// Proposals from the selected aggregator since the last fetch, and first copies from others since its last one.
   uint64_t delivery_count_ = 0;
   uint32_t miss_count_ = 0;
+  TimePoint first_miss_time_;
   uint64_t required_delivery_count_;
+  /// The latest ballots whose votes went to the selected aggregator.
+  std::deque<Hash> vote_digests_;
+  /// Rises with each of those votes that a sample lacks, and falls with each that one has.
+  uint32_t drop_score_ = 0;
 };
 
 }  // namespace proofledger

@@ -60,6 +60,12 @@ struct AggregationFaults {
   bool operator==(const AggregationFaults&) const = default;
 };
 
+/// The validators whose votes for one ballot reached the leader through aggregators; see SumSampler.
+struct SumSample {
+  Hash digest;
+  SignerSet signers;
+};
+
 /// From a validator to an aggregator, which returns the random nonce in a Pong.
 struct Ping {
   uint64_t nonce = 0;
@@ -67,6 +73,12 @@ struct Ping {
 
 struct Pong {
   uint64_t nonce = 0;
+};
+
+/// From a producer to its subscribers, repeated for as long as the other producers find it slow.
+struct SlowNotice {
+  /// For how long it holds.
+  uint16_t duration_ms = 0;
 };
 
 /// Restart challenges that wait for a certificate. A node repeats its challenge until it is covered, and

@@ -19,6 +19,7 @@ bool contains_any(const SignerSet& set, const VoteSum& sum) {
 
 void SumCollector::open_ballot(const Hash& digest) {
   if (dependencies_.chain.membership.aggregators.empty()) return;
+  sampler_.note_ballot(digest);
   ballots_.emplace(digest, Ballot{.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size())});
 }
 
@@ -30,6 +31,7 @@ Status SumCollector::add_sum(uint32_t aggregator_index, VoteSum sum) {
     return make_error("vote_sum_invalid", "sum has {} signers, expected one or more distinct validators",
                       sum.signers.size());
   }
+  sampler_.add_sum(aggregator_index, sum);
   const auto entry = ballots_.find(sum.digest);
   if (entry == ballots_.end() || entry->second.has_quorum || is_faulty(aggregator_index) ||
       contains_any(faults_.excluded_voters, sum)) {

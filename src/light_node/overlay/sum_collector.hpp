@@ -3,9 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "chain/certificate.hpp"
-#include "overlay/messages.hpp"
-#include "runtime/runtime.hpp"
+#include "overlay/sum_sampler.hpp"
 
 namespace proofledger {
 
@@ -34,6 +32,7 @@ class SumCollector {
 
   /// Returns the results of the audits. They are cleared an hour after the first.
   const AggregationFaults& get_faults();
+  std::optional<SumSample> take_sample() { return sampler_.take_sample(); }
   std::vector<NodeId> list_faulty_aggregators() const;
   uint64_t get_quorum_count() const { return quorum_count_; }
 
@@ -63,6 +62,7 @@ class SumCollector {
   void note_fault();
 
   Dependencies dependencies_;
+  SumSampler sampler_{dependencies_.runtime, dependencies_.chain};
   std::map<Hash, Ballot> ballots_;
   AggregationFaults faults_;
   std::optional<TimePoint> fault_expiry_time_;

@@ -85,6 +85,18 @@ void UpstreamSelector::note_omission() {
   move_fallback();
 }
 
+void UpstreamSelector::note_slow_upstream(NodeId peer, Duration duration) {
+  const TimePoint now = runtime_.scheduler.get_time();
+  slow_end_times_[peer] = now + duration;
+  const bool has_fast_upstream = std::ranges::any_of(links_.get_upstreams(), [&](NodeId upstream) {
+    const auto slow = slow_end_times_.find(upstream);
+    return can_carry_votes(upstream) && upstream != probe_ && (slow == slow_end_times_.end() || now >= slow->second);
+  });
+  if (has_fast_upstream) return;
+  failback_time_ = std::max(failback_time_, now + failback_delay);
+  move_fallback();
+}
+
 void UpstreamSelector::update_fallback(bool is_view_changing) {
   is_view_changing_ = is_view_changing;
   const TimePoint now = runtime_.scheduler.get_time();

@@ -25,6 +25,8 @@ class UpstreamSelector {
   void note_heartbeat(NodeId peer, TimePoint time);
   /// Notes that the current upstreams deliver, but drop this validator's votes or its challenge.
   void note_omission();
+  /// Notes that `peer` expects to be slow for `duration`. If all upstreams do, a fallback is dialled at once.
+  void note_slow_upstream(NodeId peer, Duration duration);
   /// Moves or drops the fallback. Call it periodically. It is kept while `is_view_changing`, when heartbeats from the
   /// home upstreams do not show that they deliver Joins.
   void update_fallback(bool is_view_changing);
@@ -52,6 +54,7 @@ class UpstreamSelector {
   /// The fallback that worked until the current trial began. It is dialled first if the trial fails.
   std::optional<NodeId> held_fallback_;
   std::optional<NodeId> probe_;
+  std::map<NodeId, TimePoint> slow_end_times_;
   /// When the fallback was dialled, until its link is up.
   std::optional<TimePoint> dial_time_;
   /// The time that the last connected fallback took to connect.

@@ -153,6 +153,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   void on_heartbeat(const Heartbeat& heartbeat) override {
     aggregators_.set_faulty_aggregators(heartbeat.aggregation_faults.faulty_aggregators);
+    if (heartbeat.sum_sample) aggregators_.handle_sample(*heartbeat.sum_sample);
     update_aggregator();
     const Height final_height = follower_.get_headers().get_final_header().height;
     if (confirmed_height_.get_height() < final_height && !discarder_.has_started()) {
@@ -172,6 +173,10 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   void on_pong(NodeId peer, const Pong& pong) override {
     aggregators_.handle_pong(peer, pong);
     update_aggregator();
+  }
+
+  void on_slow_notice(NodeId peer, const SlowNotice& notice) override {
+    upstreams_.note_slow_upstream(peer, notice.duration_ms * 1ms);
   }
 
   /// Moves the subscription to the selected aggregator, and updates the modes of the other upstreams.

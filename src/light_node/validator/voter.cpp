@@ -203,6 +203,7 @@ void Voter::send_to_aggregator(SentSignature& sent) const {
   const std::optional<NodeId> aggregator = dependencies_.aggregators.get_aggregator();
   if (!aggregator || sent.aggregator.value_or(*aggregator) != aggregator) return;
   sent.aggregator = aggregator;
+  dependencies_.aggregators.note_vote(sent.digest);
   dependencies_.context.send(*aggregator, make_batch(sent, false));
 }
 

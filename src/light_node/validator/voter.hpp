@@ -16,7 +16,7 @@ class Voter {
     ConsensusContext& context;
     Follower& follower;
     UpstreamSelector& upstreams;
-    const AggregatorSelector& aggregators;
+    AggregatorSelector& aggregators;
     ChainDiscarder& discarder;
     std::function<void(const Error&)> on_refused;
   };

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/degradation/reference_cluster.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -134,28 +133,25 @@ TEST_P(DegradationTest, TransfersStayFast) {
   EXPECT_TRUE(std::apply(measure_latencies, GetParam()).is_within({}));
 }
 
-class MissedTargetTest : public DegradationTest {};
+class ManySeedsTest : public DegradationTest {};
 
-// Some of these cases meet the targets with some seeds.
-TEST_P(MissedTargetTest, TransfersStayFast) {
+TEST_P(ManySeedsTest, TransfersStayFast) {
   auto [victims, fault] = GetParam();
-  bool meets_targets = true;
-  for (; meets_targets && victims.scale.seed_offset < 20; ++victims.scale.seed_offset) {
-    const Latencies latencies = measure_latencies(victims, fault);
-    EXPECT_TRUE(latencies.is_within({.gap_ms = 2000, .slowest_ms = 5000}));
-    meets_targets = latencies.is_within({});
-  }
-  expect_known_failure("the failover misses its latency targets", [&] { EXPECT_TRUE(meets_targets); });
+  for (; victims.scale.seed_offset < 20; ++victims.scale.seed_offset)
+    EXPECT_TRUE(measure_latencies(victims, fault).is_within({})) << "seed_offset " << victims.scale.seed_offset;
 }
 
-/// Leaves out the case that MissedTargetTest runs.
+/// These are the closest to the targets.
+const std::vector<DegradationTest::ParamType> hardest_cases{
+    {make_peak_victims(leader_domain), withholding},
+    {leader_and_successor, make_link_fault(50)},
+    {leader_and_successor, make_lie("colluding", "collude-withholding")},
+    {leader_and_successor, throttling}};
+
 std::vector<DegradationTest::ParamType> list_peak_cases() {
   std::vector<DegradationTest::ParamType> cases;
   for (const Victims& victims : {leader, successor, leader_domain, successor_domain}) {
-    for (const HostFault& fault : host_faults) {
-      if (victims.name == leader_domain.name && fault.name == withholding.name) continue;
-      cases.emplace_back(make_peak_victims(victims), fault);
-    }
+    for (const HostFault& fault : host_faults) cases.emplace_back(make_peak_victims(victims), fault);
   }
   return cases;
 }
@@ -171,15 +167,9 @@ INSTANTIATE_TEST_SUITE_P(Regression, DegradationTest,
                                          std::tuple(leader, head_splitting), std::tuple(successor_domain, isolation),
                                          std::tuple(successor_domain, make_disk_fault(5s))),
                          get_test_name);
-INSTANTIATE_TEST_SUITE_P(Regression, MissedTargetTest,
-                         testing::Values(std::tuple(make_peak_victims(leader_domain), withholding),
-                                         std::tuple(leader_and_successor, make_link_fault(50)),
-                                         std::tuple(leader_and_successor,
-                                                    make_lie("colluding", "collude-withholding"))),
-                         get_test_name);
-// These take ten minutes of CPU time, so ctest leaves them out. Run them with --gtest_filter='LongRunning*'.
-INSTANTIATE_TEST_SUITE_P(LongRunning, MissedTargetTest, testing::Values(std::tuple(leader_and_successor, throttling)),
-                         get_test_name);
+INSTANTIATE_TEST_SUITE_P(Hardest, DegradationTest, testing::ValuesIn(hardest_cases), get_test_name);
+// These take over ten minutes of CPU time, so ctest leaves them out. Run them with --gtest_filter='LongRunning*'.
+INSTANTIATE_TEST_SUITE_P(LongRunning, ManySeedsTest, testing::ValuesIn(hardest_cases), get_test_name);
 INSTANTIATE_TEST_SUITE_P(LongRunningBenchmark, DegradationTest,
                          testing::Combine(testing::Values(leader, successor, leader_domain, successor_domain),
                                           testing::ValuesIn(host_faults)),

@@ -63,7 +63,9 @@ TEST_F(AggregatorTest, ValidatorsUseTheAggregatorOfTheirSiteAndGetEachProposalOn
 
 TEST_F(AggregatorTest, AggregatorsFollowANewLeader) {
   cluster.get_leader().host.crash();
-  wait_for_progress(1500ms);
+  // The workload's client would wait 1.5 s if it sent to the leader before it saw the link close.
+  cluster.run_for(50ms);
+  wait_for_progress(1450ms);
   expect_aggregated_rounds();
   cluster.finish();
 }
@@ -75,6 +77,33 @@ TEST_F(AggregatorTest, ValidatorsLeaveAnAggregatorThatSendsAnInvalidSum) {
               testing::ElementsAre(make_aggregator_id(0)));
   EXPECT_EQ(get_aggregator(0).get_number("subscriber_count"), 0);
   expect_aggregated_rounds();
+}
+
+TEST_F(AggregatorTest, ValidatorsLeaveAnAggregatorThatDropsVotesAndNoOther) {
+  get_aggregator(1).restart("drop-sums");
+  cluster.wait_until("validators use it", [&] { return get_aggregator(1).get_number("subscriber_count") != 0; }, 3s);
+  cluster.run_for(7s);
+  EXPECT_EQ(get_aggregator(1).get_number("subscriber_count"), 0);
+  for (const uint32_t index : {0, 2, 3})
+    EXPECT_GE(get_aggregator(index).get_number("subscriber_count"), validator_count / 4) << index;
+  EXPECT_EQ(sum_validator_numbers("uses_aggregator"), validator_count);
+  expect_aggregated_rounds();
+}
+
+TEST(AggregatorSpreadTest, ValidatorsSpreadOverEquallyDistantDomains) {
+  ClusterOptions options = make_cluster_options(4);
+  options.chain.validator_count = 120;
+  options.wide_area.site_profile = SiteProfile::none;
+  SimulatedCluster cluster(options);
+  for (uint32_t index = 1; index < 4; ++index) cluster.get_member(make_aggregator_id(index)).host.pause();
+  cluster.run_for(1s);
+  for (uint32_t index = 1; index < 4; ++index) cluster.get_member(make_aggregator_id(index)).host.resume();
+  cluster.run_for(5s);
+  for (uint32_t index = 0; index < 4; ++index) {
+    EXPECT_THAT(cluster.get_member(make_aggregator_id(index)).get_number("subscriber_count"),
+                testing::AllOf(testing::Ge(15), testing::Le(45)))
+        << index;
+  }
 }
 
 TEST_F(AggregatorTest, InvalidVotesAreNotBlamedOnAggregators) {
