@@ -1,5 +1,6 @@
 #include "base/hex.hpp"
 #include "chain/json_codec.hpp"
+#include "ids/id_flush.hpp"
 #include "ingress/http_api_fixture.hpp"
 #include "ledger/address.hpp"
 
@@ -32,6 +33,18 @@ class HttpPaymentsTest : public HttpApiTest {
     return summary;
   }
 
+  /// Returns the response to a proven status of `key`, whose reader job runs after `change_state`.
+  json::value get_delayed_payment(const std::string& key, const Callback& change_state,
+                                  unsigned expected_status = 200) {
+    scheduler->pause_queue("status-read");
+    send({"GET", "/v1/accounts/0/payment", {{"key", key}, {"proof", "true"}}});
+    change_state();
+    EXPECT_TRUE(responses.empty());
+    scheduler->resume_queue("status-read");
+    run_for();
+    return take_body(expected_status);
+  }
+
   static void expect_id_proof(const json::value& body, const IdStatus& expected) {
     const IdProof proof = read_id_proof_json(body.at("proof")).value();
     const Hash root = read_json<Hash>(body.at("finality").at("headers").at(0).at("state_root"), "root").value();
@@ -62,6 +75,74 @@ TEST_F(HttpPaymentsTest, PaymentGoesFromUnknownToPendingToFinal) {
                 .at("receipt"),
             body.at("receipt"));
   expect_id_proof(get_payment({{"key", "other"}, {"proof", "true"}}).at("id_proof"), {make_attempt("other").id});
+}
+
+TEST_F(HttpPaymentsTest, StatusesNeedNoQueryOfASession) {
+  commit_block({make_payment("paid"), make_payment("failed", 0, amount_max)});
+  execute_block({make_payment("pending")});
+  scheduler->pause_queue("query");
+  for (const auto& [key, summary, state] :
+       {std::tuple("paid", "final applied applied 0", AttemptState::applied),
+        std::tuple("failed", "final insufficient_funds failed 0", AttemptState::failed),
+        std::tuple("pending", "pending applied 0", AttemptState::unused),
+        std::tuple("other", "unknown", AttemptState::unused)}) {
+    const json::value body = get_payment({{"key", key}, {"proof", "true"}});
+    EXPECT_EQ(summarize_result(body), summary);
+    expect_id_proof(body.at("id_proof"), {make_attempt(key).id, 0, state});
+  }
+  EXPECT_EQ(get_status_number("ingress_queued_queries"), 0);
+}
+
+TEST_F(HttpPaymentsTest, StatusIsNotBelowABlockThatPrecedesItsConfirmation) {
+  holds_confirmations = true;
+  send({"GET", "/v1/accounts/0/payment", {{"key", "a"}}});
+  commit_block({make_payment("a")});
+  EXPECT_TRUE(responses.empty());
+  held_confirmations.at(0)(true);
+  run_for();
+  expect_receipt(take_body(200), make_payment("a"));
+
+  send({"GET", "/v1/accounts/0/payment", {{"key", "b"}}});
+  held_confirmations.at(1)(false);
+  run_for();
+  expect_problem(take_body(503), "not_ready", true);
+}
+
+TEST_F(HttpPaymentsTest, StatusAgreesWithTheProofOfALaterBlock) {
+  commit_block({});
+  const json::value unused = get_delayed_payment("a", [&] { commit_block({make_payment("other")}); });
+  EXPECT_EQ(summarize_result(unused), "unknown");
+  EXPECT_EQ(unused.at("finalized_height"), 2);
+  expect_id_proof(unused.at("id_proof"), {make_attempt("a").id});
+
+  const json::value paid = get_delayed_payment("a", [&] { commit_block({make_payment("a")}); });
+  EXPECT_EQ(summarize_result(paid), "final applied applied 0");
+  expect_id_proof(paid.at("id_proof"), {make_attempt("a").id, 0, AttemptState::applied});
+  EXPECT_EQ(get_status_number("ingress_queued_queries"), 0);
+}
+
+TEST_F(HttpPaymentsTest, IdOnAnUnreadablePageIsNotReportedAsUnknown) {
+  commit_block({make_payment("a")});
+  commit_block({});
+  // The stores share their buckets, so the ledger reads these pages too, without a cache.
+  file_system.create_directories("pages");
+  const auto paged_store = std::make_shared<IdStore>(ledger.id_store->pin_tries(),
+                                                     std::make_shared<IdPageDirectory>(file_system, "pages", 0));
+  IdFlush flush(paged_store, paged_store->pin_tries(), {}, 1);
+  while (!flush.write_buckets(4096).empty()) continue;
+  flush.adopt_pages();
+  const auto original_store = std::exchange(ledger.id_store, paged_store);
+  expect_receipt(get_payment({{"key", "a"}, {"proof", "true"}}), make_payment("a"));
+
+  // This store needs no prefetch, so the delayed job is the one that makes the proof.
+  ledger.id_store = original_store;
+  const auto truncate_pages = [&] {
+    file_system.open_file(get_id_page_file_path("pages", 1), OpenMode::read_write_create)->truncate(0);
+  };
+  expect_problem(get_delayed_payment("a", truncate_pages, 503), "not_ready", true);
+  ledger.id_store = paged_store;
+  expect_problem(get_payment({{"key", "a"}}, 503), "not_ready", true);
+  EXPECT_TRUE(paged_store->has_failed());
 }
 
 TEST_F(HttpPaymentsTest, FailureComesWithItsIdProof) {

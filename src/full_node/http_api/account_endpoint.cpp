@@ -4,8 +4,10 @@
 
 #include "api/batch_json.hpp"
 #include "api/json.hpp"
+#include "api/unmatched_payments.hpp"
 #include "base/hex.hpp"
 #include "http_api/http_exchange.hpp"
+#include "http_api/http_queries.hpp"
 #include "http_api/http_responses.hpp"
 #include "http_api/known_block.hpp"
 #include "http_api/stale_response.hpp"
@@ -31,20 +33,69 @@ std::string format_account_members(const Account& account) {
 Status AccountEndpoint::start_read(GrantPtr grant, HttpParameters& parameters, const HttpResponder& responder) {
   const AccountProofQuery query{parameters.take_path_account_id("account id"),
                                 parameters.take_number("first_nonce").value_or(0)};
-  const auto read = std::make_shared<OpenRead>(responder);
-  const bool allows_stale_state = parameters.take_boolean("allow_stale");
-  auto on_done = [this, read, allows_stale_state, known_block = parameters.take_known_block(),
-                  known_height = parameters.take_number("known_height")](const auto& report) {
-    auto problem = known_block ? check_known_block(header_store_, *known_block, /*is_submission=*/false) : std::nullopt;
-    if (problem) return read->send_response(std::move(*problem));
-    HttpResponse response = report ? format_report(*report, known_height) : make_query_error_response(report.error());
-    read->send_response(allows_stale_state ? mark_possibly_stale(std::move(response)) : std::move(response));
-  };
+  const std::optional<Height> known_height = parameters.take_number("known_height");
+  return open_read(parameters, responder).map([&](const std::shared_ptr<OpenRead>& read) {
+    auto on_done = [this, read, known_height](const auto& report) {
+      finish_read(*read, report ? format_report(*report, known_height) : make_query_error_response(report.error()));
+    };
+    service_.read_account({std::move(grant), query, std::move(on_done), read->allows_stale_state});
+  });
+}
+
+Status AccountEndpoint::start_status_read(GrantPtr grant, HttpParameters parameters, const HttpResponder& responder,
+                                          Callback on_declined) {
+  PaymentParameters payment = take_payment_parameters(parameters, service_.get_chain_id());
+  return open_read(parameters, responder).map([&](const std::shared_ptr<OpenRead>& read) {
+    StatusRead status_read{.grant = std::move(grant),
+                           .query = {payment.request.account_id, {payment.request.id}, payment.proof_scope},
+                           .allows_stale_state = read->allows_stale_state};
+    if (const std::optional<std::string>& key = payment.request.key) {
+      status_read.record_ids = {derive_reference_id(derive_key_reference(*key)), derive_tag_id(derive_key_tag(*key))};
+    }
+    status_read.on_done = [this, read, request = std::move(payment.request)](auto report) {
+      finish_read(*read,
+                  report ? format_status(request, std::move(*report)) : make_query_error_response(report.error()));
+    };
+    status_read.on_declined = [read, on_declined = std::move(on_declined)] {
+      if (!read->has_response.test_and_set()) on_declined();
+    };
+    status_service_.read_status(std::move(status_read));
+  });
+}
+
+Result<std::shared_ptr<AccountEndpoint::OpenRead>> AccountEndpoint::open_read(HttpParameters& parameters,
+                                                                              const HttpResponder& responder) {
+  auto read = std::make_shared<OpenRead>(responder);
+  read->allows_stale_state = parameters.take_boolean("allow_stale");
+  read->known_block = parameters.take_known_block();
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
   if (open_reads_.empty()) scheduler_.schedule(expiry_interval, [this] { expire_reads(); });
   open_reads_.emplace_back(scheduler_.get_time() + query_timeout, read);
-  service_.read_account({std::move(grant), query, std::move(on_done), allows_stale_state});
-  return {};
+  return read;
+}
+
+void AccountEndpoint::finish_read(OpenRead& read, HttpResponse response) const {
+  auto problem =
+      read.known_block ? check_known_block(header_store_, *read.known_block, /*is_submission=*/false) : std::nullopt;
+  if (problem) return read.send_response(std::move(*problem));
+  read.send_response(read.allows_stale_state ? mark_possibly_stale(std::move(response)) : std::move(response));
+}
+
+HttpResponse AccountEndpoint::format_status(const PaymentRequest& request, StatusReport report) {
+  const Height height = report.transactions.finalized_height;
+  BatchResult result{.finalized_height = height};
+  result.rows = add_payments_answer({&request, 1}, {std::move(report.transactions)}, result);
+  HttpResponse response = make_payment_response(request.key, result);
+  if (!report.id_proof) return response;
+  const Result<SharedText> finality = format_finality(height);
+  if (!finality) return make_query_error_response(make_read_error(height, finality.error()));
+  response.body.pop_back();
+  response.body.append(R"(,"id_proof":{"proof":)")
+      .append(boost::json::serialize(to_json(*report.id_proof)))
+      .append(R"(,"finality":)")
+      .append(**finality)
+      .append("}}");
+  return response;
 }
 
 void AccountEndpoint::expire_reads() {

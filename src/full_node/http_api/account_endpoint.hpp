@@ -4,23 +4,31 @@
 #include <deque>
 #include <mutex>
 
+#include "api/payment_status.hpp"
 #include "http_api/http_parameters.hpp"
 #include "sessions/client_service.hpp"
+#include "sessions/status_read.hpp"
 
 namespace proofledger {
 
-/// Serves GET /v1/accounts/ID, the most frequent request, without an HttpExchange. It must outlive its reads.
+/// Serves GET /v1/accounts/ID and /v1/accounts/ID/payment, the most frequent requests, without an HttpExchange. It must
+/// outlive its reads.
 class AccountEndpoint {
  public:
   AccountEndpoint(Scheduler& scheduler, ClientService& service) : scheduler_(scheduler), service_(service) {}
 
   Status start_read(GrantPtr grant, HttpParameters& parameters, const HttpResponder& responder);
+  /// `grant` must have no query quota. Calls `on_declined` instead of `responder` if the read needs an HttpExchange.
+  Status start_status_read(GrantPtr grant, HttpParameters parameters, const HttpResponder& responder,
+                           Callback on_declined);
 
  private:
   using SharedText = std::shared_ptr<const std::string>;
 
   struct OpenRead {
     HttpResponder responder;
+    bool allows_stale_state = false;
+    std::optional<KnownBlock> known_block;
     std::atomic_flag has_response;
 
     /// Thread-safe. Only the first call has an effect.
@@ -29,15 +37,20 @@ class AccountEndpoint {
     }
   };
 
+  /// Takes the last of the parameters, and starts the timeout.
+  Result<std::shared_ptr<OpenRead>> open_read(HttpParameters& parameters, const HttpResponder& responder);
   /// Responds to the reads that have timed out, and repeats while any is open.
   void expire_reads();
-  // These two are thread-safe.
+  // These four are thread-safe.
+  void finish_read(OpenRead& read, HttpResponse response) const;
+  HttpResponse format_status(const PaymentRequest& request, StatusReport report);
   HttpResponse format_report(const AccountReport& report, std::optional<Height> known_height);
   /// Returns the JSON of the finality proof, which all responses for `height` share.
   Result<SharedText> format_finality(Height height);
 
   Scheduler& scheduler_;
   ClientService& service_;
+  StatusService& status_service_ = dynamic_cast<StatusService&>(service_);
   const HeaderStore& header_store_ = service_.get_header_store();
   /// With ascending deadlines. Used on the protocol thread.
   std::deque<std::pair<TimePoint, std::weak_ptr<OpenRead>>> open_reads_;

@@ -33,6 +33,8 @@ struct Route {
   RouteKind kind;
   /// Null for the route of AccountEndpoint.
   std::function<Status(const HttpExchangePtr&, HttpParameters&, const std::string& body)> start;
+  /// AccountEndpoint::start_status_read() is tried before `start`.
+  bool is_status_read = false;
 };
 
 std::vector<Route> list_routes(const std::shared_ptr<SubscriptionHub>& hub) {
@@ -44,7 +46,7 @@ std::vector<Route> list_routes(const std::shared_ptr<SubscriptionHub>& hub) {
       Route{"POST", "/v1/transactions/batch", RouteKind::batch, submit_batch},
       Route{"POST", "/v1/transactions/status", RouteKind::bulk_read, get_transaction_statuses},
       Route{"GET", "/v1/transactions/*/*", RouteKind::lookup, get_transaction},
-      Route{"GET", "/v1/accounts/*/payment", RouteKind::lookup, get_payment},
+      Route{"GET", "/v1/accounts/*/payment", RouteKind::lookup, get_payment, /*is_status_read=*/true},
       Route{"POST", "/v1/payments/status", RouteKind::bulk_read, get_payment_statuses},
       Route{"GET", "/v1/headers", RouteKind::bulk_read, get_headers},
       Route{"POST", "/v1/conflicts", RouteKind::submission, report_conflict},
@@ -135,15 +137,15 @@ class ClientApi {
       auto values = match_path(patterns_[index], segments);
       if (!values) continue;
       HttpParameters parameters(std::move(*values), get_query(routes_[index].kind, request));
-      if (auto problem = start_exchange(routes_[index], request, parameters, responder)) responder(std::move(*problem));
+      if (auto problem = start_request(routes_[index], request, parameters, responder)) responder(std::move(*problem));
       return true;
     }
     return false;
   }
 
  private:
-  std::optional<HttpResponse> start_exchange(const Route& route, const HttpRequest& request, HttpParameters& parameters,
-                                             const HttpResponder& responder) const {
+  std::optional<HttpResponse> start_request(const Route& route, const HttpRequest& request, HttpParameters& parameters,
+                                            const HttpResponder& responder) const {
     const auto grant = service_.authenticate(request);
     if (!grant) return make_access_problem(grant.error());
     if (request.method != route.method) {
@@ -156,13 +158,27 @@ class ClientApi {
       const Status status = accounts_->start_read(*grant, parameters, responder);
       return status ? std::nullopt : std::optional(make_problem_response(400, status.error(), false));
     }
+    // A session charges a quota for the receipts and the import records that a status reads.
+    if (route.is_status_read && !(*grant)->queries_per_second) {
+      auto on_declined = [this, &route, grant = *grant, request, parameters, responder]() mutable {
+        if (auto problem = start_exchange(route, grant, request, parameters, responder)) responder(std::move(*problem));
+      };
+      const Status status =
+          accounts_->start_status_read(*grant, std::move(parameters), responder, std::move(on_declined));
+      return status ? std::nullopt : std::optional(make_problem_response(400, status.error(), false));
+    }
+    return start_exchange(route, *grant, request, parameters, responder);
+  }
+
+  std::optional<HttpResponse> start_exchange(const Route& route, const GrantPtr& grant, const HttpRequest& request,
+                                             HttpParameters& parameters, const HttpResponder& responder) const {
     if (route.kind == RouteKind::submission && request.body.size() > single_body_size_max) {
       return make_problem_response(
           413, {"body_too_large", fmt::format("the body exceeds {} bytes", single_body_size_max)}, false);
     }
     const HttpWorkers& workers = workers_.at(static_cast<size_t>(route.kind));
     const auto exchange = std::make_shared<HttpExchange>(
-        HttpExchange::Dependencies{scheduler_, service_, workers, *grant, responder}, get_quota_owner(request));
+        HttpExchange::Dependencies{scheduler_, service_, workers, grant, responder}, get_quota_owner(request));
     if (!exchange->reserve_memory(estimate_memory(route.kind, request))) {
       return make_query_error_response({"overloaded", "too many requests of this kind are unfinished", true});
     }

@@ -132,16 +132,18 @@ Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters,
   return {};
 }
 
-Status get_payment(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+PaymentParameters take_payment_parameters(HttpParameters& parameters, const Hash& chain_id) {
   const AccountId account_id = parameters.take_path_account_id("account id");
   const std::optional<std::string> key = parameters.take_text("key");
-  const PaymentRequest request{account_id,
-                               parameters.take_payment_id(exchange->get_service().get_chain_id(), account_id, key),
-                               parameters.take_transfer(), key};
-  const ProofScope proof_scope = take_proof_scope(parameters);
+  return {{account_id, parameters.take_payment_id(chain_id, account_id, key), parameters.take_transfer(), key},
+          take_proof_scope(parameters)};
+}
+
+Status get_payment(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+  const auto [request, proof_scope] = take_payment_parameters(parameters, exchange->get_service().get_chain_id());
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
   respond_to_lookup(*exchange, std::make_shared<KeyLookup>(std::vector{request}, proof_scope),
-                    std::bind_front(make_payment_response, key));
+                    std::bind_front(make_payment_response, request.key));
   return {};
 }
 

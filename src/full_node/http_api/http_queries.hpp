@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/payment_status.hpp"
 #include "http_api/http_exchange.hpp"
 #include "http_api/http_parameters.hpp"
 
@@ -16,5 +17,12 @@ Status get_headers(const HttpExchangePtr& exchange, HttpParameters& parameters, 
 Status report_conflict(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_block_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+
+/// Those of get_payment().
+struct PaymentParameters {
+  PaymentRequest request;
+  ProofScope proof_scope = ProofScope::none;
+};
+PaymentParameters take_payment_parameters(HttpParameters& parameters, const Hash& chain_id);
 
 }  // namespace proofledger

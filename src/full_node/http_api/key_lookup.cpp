@@ -1,16 +1,9 @@
 #include "http_api/key_lookup.hpp"
 
 #include "api/unmatched_payments.hpp"
+#include "sessions/status_read.hpp"
 
 namespace proofledger {
-namespace {
-
-/// An import records only transactions with the wallet's own nonces.
-bool may_have_records(const std::optional<Account>& account) {
-  return !account || account->next_nonce != 0 || !account->used_nonces.empty() || !account->omitted_nonces.empty();
-}
-
-}  // namespace
 
 KeyLookup::KeyLookup(std::vector<PaymentRequest> requests, ProofScope proof_scope)
     : proof_scope_(proof_scope),
@@ -36,7 +29,8 @@ void KeyLookup::send_queries(HttpExchange& exchange, const Callback& on_done) {
     std::erase_if(key_rows_, [&](const KeyRow& row) {
       const auto [entry, is_new] = has_records.try_emplace(row.reference_request.account_id);
       if (is_new)
-        entry->second = may_have_records(exchange.get_service().get_executor().find_finalized_account(entry->first));
+        entry->second =
+            may_have_import_records(exchange.get_service().get_executor().find_finalized_account(entry->first));
       return !entry->second;
     });
     std::vector<PaymentRequest> requests;

@@ -8,6 +8,7 @@
 #include "queries/account_reader.hpp"
 #include "queries/block_feed.hpp"
 #include "queries/query_server.hpp"
+#include "queries/status_reader.hpp"
 
 namespace proofledger {
 namespace {
@@ -23,7 +24,7 @@ Status check_request_limit(std::string_view unit, size_t count, size_t count_max
   return {};
 }
 
-class ClientServiceImplementation final : public ClientService {
+class ClientServiceImplementation final : public ClientService, public StatusService {
  public:
   explicit ClientServiceImplementation(const Dependencies& dependencies)
       : chain_id_(dependencies.chain.chain_id),
@@ -40,7 +41,8 @@ class ClientServiceImplementation final : public ClientService {
         delivery_(dependencies, sessions_, lookup_),
         admission_(dependencies, sessions_, delivery_),
         queries_(dependencies, sessions_, reader_, lookup_, std::bind_front(&RequestGate::charge_transactions, &gate_)),
-        accounts_(dependencies, sessions_.get_query_budget()) {}
+        accounts_(dependencies, sessions_.get_query_budget()),
+        statuses_(dependencies, sessions_.get_query_budget(), reader_, lookup_) {}
 
   void on_connected(NodeId peer) override { gate_.open_remote_session(peer); }
   void on_disconnected(NodeId peer) override { sessions_.close_session(peer); }
@@ -74,6 +76,10 @@ class ClientServiceImplementation final : public ClientService {
   void read_account(AccountRead read) override {
     std::optional<QueryError> error = gate_.check_query(*read.grant, read.query);
     error ? accounts_.refuse_read(std::move(read), std::move(*error)) : accounts_.add_read(std::move(read));
+  }
+  void read_status(StatusRead read) override {
+    std::optional<QueryError> error = gate_.check_query(*read.grant, read.query);
+    error ? statuses_.refuse_read({std::move(read)}, std::move(*error)) : statuses_.add_read({std::move(read)});
   }
 
   const HeaderStore& get_header_store() const override { return reader_.get_stores().header_store; }
@@ -170,6 +176,7 @@ class ClientServiceImplementation final : public ClientService {
     admission_.add_status(status);
     queries_.add_status(status);
     accounts_.add_status(status);
+    statuses_.add_status(status);
   }
 
  private:
@@ -188,6 +195,7 @@ class ClientServiceImplementation final : public ClientService {
   Admission admission_;
   QueryServer queries_;
   AccountReader accounts_;
+  StatusReader statuses_;
 };
 
 }  // namespace

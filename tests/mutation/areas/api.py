@@ -1,8 +1,12 @@
 from definitions import Mutation, Test, disable_condition
 
 MUTATIONS = [
-    disable_condition("account-read-unconfirmed", "src/full_node/queries/account_reader.cpp", "!is_confirmed",
+    disable_condition("account-read-unconfirmed", "src/full_node/queries/batching_reader.hpp", "!is_confirmed",
                       [Test("ingress_tests", "HttpApiTest.AccountIsNotBelowABlockThatPrecedesItsConfirmation")]),
+    Mutation("status-differs-from-its-proof", "src/full_node/queries/status_reader.cpp",
+             " || final_keys != input.final_keys",
+             "",
+             [Test("ingress_tests", "HttpPaymentsTest.StatusAgreesWithTheProofOfALaterBlock")]),
     Mutation("stream-cursor-ignores-its-block", "src/full_node/http_api/stream_cursor.cpp",
              "*prefix == origin.hash_prefix",
              "true",
