@@ -32,12 +32,13 @@ def probe_url(url: str) -> str:
         return "refused" if isinstance(getattr(error, "reason", None), ConnectionRefusedError) else "failed"
 
 
-def wait_for_probe(url: str, expected_result: str, deadline: float) -> float:
+def wait_for_probe(url: str, expected_result: str, deadline: float,
+                   interval_seconds: float = POLL_INTERVAL_SECONDS) -> float:
     """Returns the Unix time of the first probe with `expected_result`."""
     while probe_url(url) != expected_result:
         if time.time() > deadline:
             raise TimeoutError(f"no probe of {url} was {expected_result} within --timeout")
-        time.sleep(POLL_INTERVAL_SECONDS)
+        time.sleep(interval_seconds)
     return time.time()
 
 

@@ -28,9 +28,12 @@ void invent_state(SegmentWitness& witness) {
   if (witness.data_frontier.leaf_count != 0) return;
   NonceTable nonce_table;
   std::vector<AccountRecord> records;
-  records.reserve(witness.accounts.size());
-  for (const Account& account : witness.accounts) records.push_back(nonce_table.create_record(account));
-  const std::vector<Hash> leaves = hash_account_records(records, nonce_table);
+  std::vector<PublicKey> keys;
+  for (const Account& account : witness.accounts) {
+    records.push_back(nonce_table.create_record(account));
+    keys.push_back(account.key);
+  }
+  const std::vector<Hash> leaves = hash_account_records(keys, records, nonce_table);
   const auto root =
       compute_multiproof_root({witness.account_count, witness.account_ids, leaves, witness.state_siblings});
   witness.parent_header.state_root = hash_state_root(witness.account_count, root.value(), witness.registry_hash);

@@ -72,6 +72,30 @@ TEST(SnapshotTest, LargestAccountIsWithinItsLimitAndReadsBack) {
   EXPECT_EQ(verify_snapshot(disk, 7, accounts), "ok");
 }
 
+TEST(SnapshotTest, ParallelReadGivesEachConsumerAllAccountsOrAPrefixBeforeAnError) {
+  const std::vector<Account> accounts = make_accounts(200'000);
+  const std::filesystem::path path = get_snapshot_path(snapshot_directory, 7);
+  SimulatedFileSystem disk;
+  write_snapshot(disk, 7, accounts);
+  const auto read_in_parallel = [&] {
+    std::array<std::vector<Account>, 2> copies;
+    std::vector<AccountConsumer> consumers;
+    consumers.reserve(copies.size());
+    for (std::vector<Account>& copy : copies) {
+      consumers.emplace_back([&copy](auto chunk) { copy.insert(copy.end(), chunk.begin(), chunk.end()); });
+    }
+    const Status status = SnapshotReader::open(disk, path)->read_accounts(consumers, /*thread_count=*/4);
+    for (const std::vector<Account>& copy : copies) {
+      EXPECT_TRUE(std::ranges::equal(copy, std::span(accounts).first(std::min(copy.size(), accounts.size()))));
+      EXPECT_EQ(copy.size() == accounts.size(), status.has_value());
+    }
+    return get_error_code(status);
+  };
+  EXPECT_EQ(read_in_parallel(), "ok");
+  disk.flip_bit(path, uint64_t{10'000'000} * 8);
+  EXPECT_EQ(read_in_parallel(), "corrupt");
+}
+
 TEST(SnapshotTest, ReadsBackAnyNumberOfAccounts) {
   for (const size_t count : {0, 1, 100, 20'000}) {
     SimulatedFileSystem disk;

@@ -154,7 +154,7 @@ TEST_F(GenerationTest, WitnessDoesNotGrowWithThePlaceholderCount) {
 
 TEST(PlaceholderRootTest, EqualsTheRootOfTheWholeTree) {
   const AccountRecord record = make_placeholder_record();
-  const Hash placeholder = hash_account_records({&record, 1}, NonceTable()).front();
+  const Hash placeholder = hash_account_records({&placeholder_key, 1}, {&record, 1}, NonceTable()).front();
   std::vector<Hash> leaves;
   for (uint32_t leaf_count = 1; leaf_count <= 18; ++leaf_count) {
     leaves.push_back(make_test_hash(leaf_count));

@@ -76,11 +76,12 @@ TEST_F(MembershipChangeTest, ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVer
   Membership membership = chain.membership;
   membership.custody_policy.signer_count_min = 4;
   const Transaction transaction = sign_delta(0, {.custody_policy = chain.membership.custody_policy});
-  const AccountRecord sender{.key = transaction.public_key};
+  const AccountRecord sender;
   const NonceTable nonce_table;
   const ReservationTable reservations;
-  const StateReader state{[&](AccountId) { return &sender; }, nonce_table, ledger.executor->get_executed_registry(),
-                          reservations};
+  const StateReader state{[&](AccountId) { return &sender; },
+                          [&](AccountId) -> const PublicKey& { return transaction.public_key; }, nonce_table,
+                          ledger.executor->get_executed_registry(), reservations};
   TransitionContext context{.chain_id = chain.chain_id, .membership = &membership};
   EXPECT_EQ(evaluate_transaction(transaction, context, state), ExecutionResult(SkipReason::invalid_fields));
   context.rules_version = RulesVersion::version_1;

@@ -1,6 +1,9 @@
 #include "history/snapshot.hpp"
 
+#include <future>
+
 #include "base/assert.hpp"
+#include "base/parallel.hpp"
 #include "history/snapshot_ids.hpp"
 #include "history/snapshot_limits.hpp"
 #include "history/snapshot_quarantine.hpp"
@@ -18,6 +21,10 @@ constexpr std::string_view temporary_extension = ".tmp";
 static_assert(snapshot_record_size_max <= RecordLog::payload_size_max);
 // A sync of the block log can wait for this much snapshot data: 40 ms at 200 MB/s.
 constexpr uint64_t unsynced_size_max = uint64_t{8} << 20;
+/// 4 MB of a file, or about 2 ms of a consumer.
+constexpr size_t batch_chunk_count = 16;
+/// Fewer accounts load in under a millisecond.
+constexpr uint32_t parallel_account_count_min = 8192;
 
 std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
@@ -189,20 +196,51 @@ Result<Bytes> SnapshotReader::read_chunk() {
   return std::move(record->payload);
 }
 
-Status SnapshotReader::read_accounts(const std::function<void(std::span<const Account>)>& consume) {
-  std::vector<Account> accounts;
-  for (size_t missing_count = info_.account_count; missing_count != 0; missing_count -= accounts.size()) {
-    const auto chunk = read_chunk();
-    PROOFLEDGER_RETURN_IF_ERROR(chunk);
-    if (!decode_snapshot_chunk(*chunk, missing_count, accounts)) {
-      return make_error("corrupt", "{} has a malformed chunk at account {}", path_.string(),
-                        info_.account_count - missing_count);
+// Each round reads one batch of chunks, decodes the previous one, and consumes the one before that.
+Status SnapshotReader::read_accounts(std::span<const AccountConsumer> consumers, unsigned thread_count) {
+  const bool is_parallel = thread_count > 1 && info_.account_count >= parallel_account_count_min;
+  const auto read_batch = [this, count_max = is_parallel ? batch_chunk_count : 1]() -> Result<std::vector<Bytes>> {
+    std::vector<Bytes> chunks;
+    while (chunks.size() < count_max && !is_at_end()) {
+      auto chunk = read_chunk();
+      PROOFLEDGER_RETURN_IF_ERROR(chunk);
+      chunks.push_back(std::move(*chunk));
     }
-    consume(accounts);
+    return chunks;
+  };
+  WorkerPool workers(is_parallel ? thread_count : 1);
+  std::vector<Bytes> chunks;
+  // A malformed chunk has no accounts.
+  std::vector<std::vector<Account>> decoded_chunks;
+  std::vector<std::vector<Account>> consumed_chunks;
+  size_t missing_count = info_.account_count;
+  const auto run_task = [&](size_t index) {
+    if (index < consumers.size()) {
+      for (const std::vector<Account>& accounts : consumed_chunks) consumers[index](accounts);
+      return;
+    }
+    std::vector<Account>& accounts = decoded_chunks[index - consumers.size()];
+    if (!decode_snapshot_chunk(chunks[index - consumers.size()], missing_count, accounts)) accounts.clear();
+  };
+  while (!is_at_end() || !chunks.empty() || !consumed_chunks.empty()) {
+    decoded_chunks.resize(chunks.size());
+    auto round = std::async(is_parallel ? std::launch::async : std::launch::deferred,
+                            [&] { workers.run_tasks(consumers.size() + chunks.size(), run_task); });
+    auto next_chunks = read_batch();
+    round.get();
+    for (const std::vector<Account>& accounts : decoded_chunks) {
+      if (accounts.empty() || accounts.size() > missing_count) {
+        return make_error("corrupt", "{} has a malformed or excess chunk at account {} of {}", path_.string(),
+                          info_.account_count - missing_count, info_.account_count);
+      }
+      missing_count -= accounts.size();
+    }
+    PROOFLEDGER_RETURN_IF_ERROR(next_chunks);
+    chunks = std::move(*next_chunks);
+    std::swap(decoded_chunks, consumed_chunks);
   }
-  if (!is_at_end())
-    return make_error("corrupt", "{} continues after its {} accounts", path_.string(), info_.account_count);
-  return {};
+  if (missing_count == 0) return {};
+  return make_error("corrupt", "{} lacks {} of its {} accounts", path_.string(), missing_count, info_.account_count);
 }
 
 Result<SnapshotInfo> read_snapshot(FileSystem& file_system, const std::filesystem::path& path,

@@ -49,6 +49,8 @@ class SnapshotWriter {
   virtual void commit() = 0;
 };
 
+using AccountConsumer = std::function<void(std::span<const Account>)>;
+
 /// Reads the chunks of a snapshot in order, even if the file is removed meanwhile. Blocking.
 class SnapshotReader {
  public:
@@ -62,7 +64,10 @@ class SnapshotReader {
   Result<Bytes> read_chunk();
   /// Passes all accounts to `consume` in chunks, by ascending id. The ids must have been read. Fails with "corrupt",
   /// possibly after some chunks.
-  Status read_accounts(const std::function<void(std::span<const Account>)>& consume);
+  Status read_accounts(const AccountConsumer& consume) { return read_accounts({&consume, 1}, /*thread_count=*/1); }
+  /// Likewise, for each of `consumers`. Only the calling thread reads the file. Meanwhile, up to `thread_count` threads
+  /// decode chunks and run different consumers concurrently.
+  Status read_accounts(std::span<const AccountConsumer> consumers, unsigned thread_count);
 
  private:
   SnapshotReader(RecordLog log, std::filesystem::path path) : log_(std::move(log)), path_(std::move(path)) {}

@@ -4,9 +4,8 @@
 
 namespace proofledger {
 
-/// The working form of an account: one cache line.
-struct alignas(64) AccountRecord {
-  PublicKey key;
+/// The working form of an account, without its key: half a cache line.
+struct alignas(32) AccountRecord {
   Amount balance = 0;
   /// Belongs to NonceTable: the index of the account's nonce set if it has one, and otherwise the count of its used
   /// nonces, which have no gap.
@@ -28,7 +27,12 @@ struct alignas(64) AccountRecord {
   AccountMode get_mode() const { return static_cast<AccountMode>(mode_bits); }
   void set_mode(AccountMode mode) { mode_bits = static_cast<uint8_t>(mode) & 3U; }
 };
-static_assert(sizeof(AccountRecord) == 64);
+static_assert(sizeof(AccountRecord) == 32);
+
+struct KeyedRecord {
+  const PublicKey* key = nullptr;
+  const AccountRecord* record = nullptr;
+};
 
 /// The array's operator== calls memcmp(), whose 32-byte load reaches into the next record and misses the cache.
 inline bool has_currency(const AccountRecord& record, const CurrencyCode& code) {

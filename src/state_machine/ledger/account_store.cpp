@@ -34,6 +34,7 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
   for (const Account& account : accounts) {
     entry_counts_.load_count(get_account_count(), account.entry_count);
     records_.push_back(nonce_table_.create_record(account));
+    keys_.append_key(account.key);
     if (account.reservations.is_empty()) continue;
     const AccountId account_id = get_account_count() - 1;
     reservations_.load_set(account_id, account.reservations, records_[account_id]);
@@ -42,7 +43,10 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
 }
 
 StateReader AccountStore::make_reader() const {
-  return {[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_, registry_,
+  return {[this](AccountId account_id) { return find_record(records_, account_id); },
+          [this](AccountId account_id) -> const PublicKey& { return keys_.get_key(account_id); },
+          nonce_table_,
+          registry_,
           reservations_,
           [this](AccountId account_id, const PaymentAttempt& payment) { return ids_.get_state(account_id, payment); }};
 }
@@ -70,6 +74,7 @@ void AccountStore::execute(const Block& block, size_t count, TransitionContext& 
   ids_.select_block(block.descriptor.height);
   results.resize(results.size() + count);
   for (size_t index = results.size() - count; index < results.size(); ++index) {
+    prefetch_keys(find_prefetch_batch(transactions, index));
     prefetch_ahead(transactions, index);
     context.account_count = get_account_count();
     results[index] = evaluate_transaction(transactions[index], context, reader);
@@ -89,7 +94,10 @@ const GenerationStart* AccountStore::execute_generation_start(const Block& block
 void AccountStore::start_generation(const GenerationStart& start) {
   apply_generation_start(registry_, start, get_account_count());
   const AccountRecord placeholder = make_placeholder_record();
-  for (uint32_t index = 0; index < start.placeholder_count; ++index) records_.push_back(placeholder);
+  for (uint32_t index = 0; index < start.placeholder_count; ++index) {
+    records_.push_back(placeholder);
+    keys_.append_key(placeholder_key);
+  }
 }
 
 void AccountStore::apply(ExecutedSpan executed) {
@@ -106,7 +114,7 @@ void AccountStore::apply(ExecutedSpan executed) {
 void AccountStore::revert(ExecutedSpan executed) {
   ids_.select_block(executed.descriptor.height);
   if (executed.generation_start != nullptr) {
-    records_.resize(records_.size() - executed.generation_start->placeholder_count);
+    remove_accounts(executed.generation_start->placeholder_count);
     revert_generation_start(registry_);
   }
   size_t outcome_count = 0;
@@ -118,11 +126,17 @@ void AccountStore::revert(ExecutedSpan executed) {
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome == nullptr) continue;
     const Transaction& transaction = executed.transactions[index];
-    if (opens_account(transaction, *outcome)) records_.resize(records_.size() - 1);
+    if (opens_account(transaction, *outcome)) remove_accounts(1);
+    if (find_rotated_key(transaction, *outcome) != nullptr) keys_.revert_rotation();
     revert_outcome(transaction, *outcome, executed.descriptor, make_writer());
     ++outcome_count;
   }
   versions_.revert_transactions(executed.descriptor.height, outcome_count);
+}
+
+void AccountStore::remove_accounts(uint32_t count) {
+  records_.resize(records_.size() - count);
+  keys_.remove_keys(count);
 }
 
 [[gnu::flatten]] void AccountStore::apply_transaction(const Transaction& transaction, Outcome outcome,
@@ -138,7 +152,11 @@ void AccountStore::revert(ExecutedSpan executed) {
   }
   versions_.record_transaction(transaction.sender, get_nonce_range(transaction));
   apply_outcome(transaction, outcome, descriptor, make_writer());
+  if (const PublicKey* key = find_rotated_key(transaction, outcome)) {
+    keys_.rotate_key(transaction.sender, *key, descriptor.height);
+  }
   if (opens_account(transaction, outcome)) {
+    keys_.append_key(get_opened_key(transaction));
     records_.push_back(make_opened_record(transaction, descriptor, get_account_count()));
   }
 }
@@ -153,6 +171,12 @@ void AccountStore::prefetch_ahead(std::span<const Transaction> transactions, siz
   prefetch_address(&later.public_key.bytes.back());
   prefetch_address(&later.format);
   prefetch_address(&later.expiry_time_ms);
+}
+
+void AccountStore::prefetch_keys(std::span<const Transaction> transactions) const {
+  for (const Transaction& transaction : transactions) {
+    if (transaction.sender < records_.size()) prefetch_address(keys_.get_prefetch_address(transaction.sender));
+  }
 }
 
 [[gnu::flatten]] void AccountStore::prefetch_records(std::span<const Transaction> transactions) const {

@@ -3,6 +3,7 @@
 #include "ledger/account_ids.hpp"
 #include "ledger/entry_counts.hpp"
 #include "ledger/executor.hpp"
+#include "ledger/key_table.hpp"
 #include "ledger/transition.hpp"
 #include "ledger/version_log.hpp"
 
@@ -62,6 +63,7 @@ class AccountStore {
   /// Advances the finalized version through the block at `height`, all of whose transactions must be applied.
   void finalize(Height height) {
     versions_.finalize_through(height);
+    keys_.finalize(height);
     ids_.finalize(height);
     entry_counts_.finalize(height);
     reservations_.finalize(height);
@@ -76,6 +78,19 @@ class AccountStore {
   const AccountRecord& get_record(AccountId account_id) const { return records_[account_id]; }
   const AccountRecord& get_finalized_record(AccountId account_id) const {
     return versions_.get_finalized_record(account_id);
+  }
+  KeyedRecord get_keyed_record(AccountId account_id) const {
+    return {&keys_.get_key(account_id), &records_[account_id]};
+  }
+  KeyedRecord get_finalized_keyed_record(AccountId account_id) const {
+    return {&keys_.get_finalized_key(account_id), &get_finalized_record(account_id)};
+  }
+  /// Starts to load the records and keys of the existing accounts [begin, end). `begin` is even.
+  void prefetch_accounts(size_t begin, size_t end) const {
+    for (size_t account_id = begin; account_id < end; account_id += 2) {
+      prefetch_address(&records_[account_id]);
+      prefetch_address(keys_.get_prefetch_address(static_cast<AccountId>(account_id)));
+    }
   }
   const ReservationSet& get_reservation_set(AccountId account_id) const {
     return reservations_.get_set(account_id, get_record(account_id));
@@ -99,11 +114,14 @@ class AccountStore {
   auto make_writer();
   void apply_transaction(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor);
   void start_generation(const GenerationStart& start);
+  void remove_accounts(uint32_t count);
+  void prefetch_keys(std::span<const Transaction> transactions) const;
   void prefetch_records(std::span<const Transaction> transactions) const;
   /// Is called for each `index` of a forward pass.
   void prefetch_ahead(std::span<const Transaction> transactions, size_t index) const;
 
   FlatArray<AccountRecord> records_;
+  KeyTable keys_;
   NonceTable nonce_table_;
   AccountIds ids_;
   EntryCounts entry_counts_;

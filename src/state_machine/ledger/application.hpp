@@ -76,8 +76,7 @@ void change_attributes(const Transaction& transaction, const BlockDescriptor& de
     AccountRecord& record = *state.find_record(account_id);
     switch (attribute) {
       case Attribute::key:
-        // A transaction has an outcome only if it carries the sender's key.
-        record.key = is_reverting ? transaction.public_key : std::get<RotateKey>(transaction.operation).new_key;
+        // It is not in the record.
         return;
       case Attribute::salt:
         record.salt ^= derive_salt(transaction, descriptor, account_id);
@@ -98,7 +97,7 @@ void change_attributes(const Transaction& transaction, const BlockDescriptor& de
 }  // namespace application_detail
 
 /// Applies the `outcome` that evaluate_transaction() returned, in the block of `descriptor`. If opens_account() holds,
-/// the caller also appends make_opened_record().
+/// the caller also appends make_opened_record() and get_opened_key(). It stores find_rotated_key() too.
 template <typename Finder, typename Ids>
 void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
                    const StateWriter<Finder, Ids>& state) {

@@ -65,10 +65,7 @@ class CursorCommitter final : public Committer {
   }
 
   Hash compute_initial_root() override {
-    if (!initial_root_) {
-      tree_.invalidate_all_accounts();
-      initial_root_ = tree_.update_root();
-    }
+    if (!initial_root_) initial_root_ = tree_.build_root();
     return *initial_root_;
   }
 
@@ -141,6 +138,7 @@ class CursorCommitter final : public Committer {
         witness, store_.get_nonce_table(),
         [this](AccountId account_id) -> const AccountRecord& { return store_.get_record(account_id); });
     for (size_t index = 0; index < witness.accounts.size(); ++index) {
+      witness.accounts[index].key = *store_.get_keyed_record(witness.account_ids[index]).key;
       witness.accounts[index].sections = make_sections(ids_.compute_root(witness.account_ids[index]));
       witness.accounts[index].entry_count = store_.get_entry_counts().get_count(witness.account_ids[index]);
     }
@@ -169,7 +167,7 @@ class CursorCommitter final : public Committer {
     PROOFLEDGER_ASSERT(account_id < account_count, "account {} is not among {} finalized accounts", account_id,
                        account_count);
     Account account =
-        store_.get_nonce_table().export_proven_account(store_.get_finalized_record(account_id), first_nonce);
+        store_.get_nonce_table().export_proven_account(store_.get_finalized_keyed_record(account_id), first_nonce);
     account.sections = make_sections(ids_.get_finalized_root(account_id));
     account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
     account.reservations = store_.get_finalized_reservation_set(account_id).extract_paths({});
@@ -198,7 +196,7 @@ class CursorCommitter final : public Committer {
   bool has_nonce_tree_in_group(AccountId account_id) const {
     const AccountId first_id = account_id - (account_id % FinalizedTree::group_size);
     const uint32_t count = std::min(FinalizedTree::group_size, store_.get_finalized_account_count() - first_id);
-    for (uint32_t offset = 0; offset < count; ++offset) prefetch_address(&store_.get_record(first_id + offset));
+    store_.prefetch_accounts(first_id, size_t{first_id} + count);
     for (uint32_t offset = 0; offset < count; ++offset) {
       const UsedNonces* set = store_.get_nonce_table().find_set(store_.get_finalized_record(first_id + offset));
       if (set != nullptr && !set->tree.is_empty()) return true;

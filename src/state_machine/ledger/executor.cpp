@@ -240,7 +240,7 @@ class SequentialExecutor final : public Executor {
   std::optional<PublicKey> find_finalized_key(AccountId account_id) const override {
     const auto pause = pause_execution();
     if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
-    return store_.get_finalized_record(account_id).key;
+    return *store_.get_finalized_keyed_record(account_id).key;
   }
 
   bool is_any_nonce_finalized(AccountId account_id, NonceRange range) const override {
@@ -252,7 +252,7 @@ class SequentialExecutor final : public Executor {
   std::optional<Account> find_executed_account(AccountId account_id) const override {
     const auto pause = pause_execution();
     if (!has_account(account_id, store_.get_account_count())) return std::nullopt;
-    Account account = store_.get_nonce_table().describe_account(store_.get_record(account_id));
+    Account account = store_.get_nonce_table().describe_account(store_.get_keyed_record(account_id));
     account.entry_count = store_.get_entry_counts().get_count(account_id);
     account.reservations = store_.get_reservation_set(account_id).extract_paths({});
     return account;
@@ -261,7 +261,7 @@ class SequentialExecutor final : public Executor {
   std::optional<Account> find_finalized_account(AccountId account_id) const override {
     const auto pause = pause_execution();
     if (!has_account(account_id, store_.get_finalized_account_count())) return std::nullopt;
-    Account account = store_.get_nonce_table().describe_account(store_.get_finalized_record(account_id));
+    Account account = store_.get_nonce_table().describe_account(store_.get_finalized_keyed_record(account_id));
     account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
     account.reservations = store_.get_finalized_reservation_set(account_id).extract_paths({});
     return account;

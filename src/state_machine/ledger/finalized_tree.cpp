@@ -47,14 +47,15 @@ uint32_t hash_group_leaves(const AccountStore& store, const IdTrieView& ids, Acc
                            std::span<Hash> leaves) {
   const AccountId first_id = account_id - (account_id % group_size);
   const uint32_t count = std::min(group_size, store.get_finalized_account_count() - first_id);
-  std::array<const AccountRecord*, group_size> records{};
-  for (uint32_t index = 0; index < count; ++index) records[index] = &store.get_finalized_record(first_id + index);
+  std::array<KeyedRecord, group_size> records{};
+  for (uint32_t index = 0; index < count; ++index) records[index] = store.get_finalized_keyed_record(first_id + index);
   hash_account_records(std::span(records).first(count), store.get_nonce_table(), leaves.first(count));
   for (uint32_t index = 0; index < count; ++index) {
-    const AccountSections sections = add_salted_sections(
-        make_sections(ids.get_finalized_root(first_id + index)),
-        store.get_entry_counts().get_finalized_count(first_id + index),
-        store.get_reservations().get_finalized_set(first_id + index, *records[index]), records[index]->salt);
+    const AccountSections sections =
+        add_salted_sections(make_sections(ids.get_finalized_root(first_id + index)),
+                            store.get_entry_counts().get_finalized_count(first_id + index),
+                            store.get_reservations().get_finalized_set(first_id + index, *records[index].record),
+                            records[index].record->salt);
     leaves[index] = hash_leaf(leaves[index], sections);
   }
   return count;

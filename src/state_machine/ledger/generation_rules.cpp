@@ -67,7 +67,7 @@ AccountRecord make_placeholder_record() {
 Hash compute_root_with_placeholders(const MerkleMultiproof& proof, uint32_t placeholder_count) {
   // By level: the root of a full subtree of placeholders.
   const AccountRecord record = make_placeholder_record();
-  std::vector<Hash> uniform_roots = hash_account_records({&record, 1}, NonceTable());
+  std::vector<Hash> uniform_roots = hash_account_records({&placeholder_key, 1}, {&record, 1}, NonceTable());
   while (uniform_roots.size() <= 32)
     uniform_roots.push_back(MerkleTree({uniform_roots.back(), uniform_roots.back()}).get_root());
 

@@ -33,6 +33,7 @@ void revert_generation_start(Registry& registry);
 AccountId find_first_target(const Transaction& transaction, AccountId first_account);
 
 AccountRecord make_placeholder_record();
+inline constexpr PublicKey placeholder_key{};
 
 /// Returns the root of the tree of `proof` after `placeholder_count` placeholders are appended, in logarithmic time.
 /// `proof` is valid and has the last leaf, and `placeholder_count` is not 0.

@@ -21,8 +21,9 @@ void convert_to_list(UsedNonces& set) {
 }
 
 /// Leaves the nonces of a tree unset.
-Account export_fields(const AccountRecord& record, const UsedNonces* set) {
-  return {.key = record.key,
+Account export_fields(KeyedRecord source, const UsedNonces* set) {
+  const AccountRecord& record = *source.record;
+  return {.key = *source.key,
           .balance = record.balance,
           .currency = record.currency,
           .is_registrar = record.is_registrar != 0,
@@ -102,8 +103,7 @@ void NonceTable::restore_nonces(AccountRecord& record, NonceRange range) {
 }
 
 AccountRecord NonceTable::create_record(const Account& account) {
-  AccountRecord record{.key = account.key,
-                       .balance = account.balance,
+  AccountRecord record{.balance = account.balance,
                        .nonce_value = account.next_nonce,
                        .currency = account.currency,
                        .is_registrar = account.is_registrar,
@@ -143,18 +143,18 @@ void NonceTable::release_set(AccountRecord& record) {
   set.conversion_nonce.reset();
 }
 
-Account NonceTable::export_account(const AccountRecord& record, std::span<const NonceRange> revealed_ranges) const {
-  const UsedNonces* set = find_set(record);
-  Account account = export_fields(record, set);
+Account NonceTable::export_account(KeyedRecord source, std::span<const NonceRange> revealed_ranges) const {
+  const UsedNonces* set = find_set(*source.record);
+  Account account = export_fields(source, set);
   if (set == nullptr || set->tree.is_empty()) return account;
   account.omitted_nonces = {all_nonces};
   account.nonce_tree = set->tree.encode_nodes({revealed_ranges.begin(), revealed_ranges.end()});
   return account;
 }
 
-Account NonceTable::describe_account(const AccountRecord& record) const {
-  const UsedNonces* set = find_set(record);
-  Account account = export_fields(record, set);
+Account NonceTable::describe_account(KeyedRecord source) const {
+  const UsedNonces* set = find_set(*source.record);
+  Account account = export_fields(source, set);
   if (set == nullptr || set->tree.is_empty()) return account;
   account.next_nonce = set->tree.find_lowest_unused_nonce().value();
   NonceTree::Listing listing = set->tree.list_ranges(account.next_nonce, nonce_range_count_max);
@@ -163,14 +163,14 @@ Account NonceTable::describe_account(const AccountRecord& record) const {
   return account;
 }
 
-Account NonceTable::export_proven_account(const AccountRecord& record, Nonce first_nonce) const {
-  const UsedNonces* set = find_set(record);
-  if (set == nullptr || set->tree.is_empty()) return export_fields(record, set);
+Account NonceTable::export_proven_account(KeyedRecord source, Nonce first_nonce) const {
+  const UsedNonces* set = find_set(*source.record);
+  if (set == nullptr || set->tree.is_empty()) return export_fields(source, set);
   const Nonce next_nonce = set->tree.find_lowest_unused_nonce().value();
   NonceRange listed{std::max(first_nonce, next_nonce), UINT64_MAX};
   const std::vector<NonceRange> omitted = set->tree.list_ranges(listed.first, nonce_range_count_max).omitted_ranges;
   if (!omitted.empty()) listed.last = omitted.front().first - 1;
-  Account account = export_account(record, std::array{NonceRange{next_nonce, next_nonce}, listed});
+  Account account = export_account(source, std::array{NonceRange{next_nonce, next_nonce}, listed});
   const Status status = list_tree_nonces(account);
   PROOFLEDGER_ASSERT(status.has_value(), "an exported nonce tree is invalid: {}", status.error().message);
   return account;

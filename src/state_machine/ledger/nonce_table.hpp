@@ -49,12 +49,12 @@ class NonceTable {
   void release_set(AccountRecord& record);
 
   /// Returns the form of snapshots and witnesses. A tree omits the subtrees outside `revealed_ranges`.
-  Account export_account(const AccountRecord& record, std::span<const NonceRange> revealed_ranges) const;
+  Account export_account(KeyedRecord source, std::span<const NonceRange> revealed_ranges) const;
   /// Lists the lowest nonce_range_count_max ranges, without a nonce_tree. It hashes nothing.
-  Account describe_account(const AccountRecord& record) const;
+  Account describe_account(KeyedRecord source) const;
   /// Returns the form of proofs, with at least nonce_range_count_max ranges from `first_nonce` on, if there are as
   /// many.
-  Account export_proven_account(const AccountRecord& record, Nonce first_nonce) const;
+  Account export_proven_account(KeyedRecord source, Nonce first_nonce) const;
 
  private:
   /// Returns the set of `record`, and allocates it first if there is none.

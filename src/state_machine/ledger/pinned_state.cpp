@@ -37,7 +37,7 @@ void PinnedState::save_account(AccountId account_id, const AccountRecord& record
 }
 
 Account PinnedState::export_account(AccountId account_id) const {
-  return store_.get_nonce_table().export_account(store_.get_finalized_record(account_id), {&all_nonces, 1});
+  return store_.get_nonce_table().export_account(store_.get_finalized_keyed_record(account_id), {&all_nonces, 1});
 }
 
 AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
@@ -46,6 +46,7 @@ AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
   next_account_id_ = end;
   Chunk chunk{.first_id = begin};
   chunk.records.reserve(end - begin);
+  chunk.keys.reserve(end - begin);
   const auto move_entries = [end](auto& source, auto& target) {
     while (!source.empty() && source.begin()->first < end) target.insert(target.end(), source.extract(source.begin()));
   };
@@ -54,7 +55,9 @@ AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
   move_entries(reservations_, chunk.reservations);
   for (AccountId account_id = begin; account_id < end; ++account_id) {
     if (end - account_id > prefetch_batch_size) prefetch_address(&store_.get_record(account_id) + prefetch_batch_size);
-    AccountRecord& record = chunk.records.emplace_back(store_.get_finalized_record(account_id));
+    const KeyedRecord source = store_.get_finalized_keyed_record(account_id);
+    chunk.keys.push_back(*source.key);
+    AccountRecord& record = chunk.records.emplace_back(*source.record);
     if (!record.has_nonce_set) continue;
     if (!chunk.accounts.contains(account_id)) chunk.accounts.emplace(account_id, export_account(account_id));
     record.has_nonce_set = false;
@@ -78,7 +81,9 @@ std::vector<Account> PinnedState::expand_chunk(Chunk chunk) {
   const NonceTable empty_table;
   std::vector<Account> accounts;
   accounts.reserve(chunk.records.size());
-  for (const AccountRecord& record : chunk.records) accounts.push_back(empty_table.export_account(record, {}));
+  for (size_t index = 0; index < chunk.records.size(); ++index) {
+    accounts.push_back(empty_table.export_account({&chunk.keys[index], &chunk.records[index]}, {}));
+  }
   for (auto& [account_id, account] : chunk.accounts) accounts[account_id - chunk.first_id] = std::move(account);
   for (const auto& [account_id, balance, next_nonce] : chunk.counters) {
     Account& account = accounts[account_id - chunk.first_id];

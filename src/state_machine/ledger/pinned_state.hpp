@@ -34,6 +34,7 @@ class PinnedState {
   struct Chunk {
     AccountId first_id = 0;
     std::vector<AccountRecord> records;
+    std::vector<PublicKey> keys;
     std::map<AccountId, Account> accounts;
     std::vector<SavedCounters> counters;
     EntryCounts::Counts entry_counts;

@@ -33,6 +33,7 @@ class PartialState {
     for (const Account& account : witness.accounts) {
       entry_counts_.load_count(account_ids_[records_.size()], account.entry_count);
       records_.push_back(nonce_table_.create_record(account));
+      keys_.push_back(account.key);
       reservations_.load_set(account_ids_[records_.size() - 1], account.reservations, records_.back());
     }
   }
@@ -41,15 +42,18 @@ class PartialState {
                           TransitionContext context) {
     context.account_count = account_count_;
     const auto find = [this](AccountId account_id) { return find_record(account_id); };
+    const auto get_key = [this](AccountId account_id) -> const PublicKey& { return keys_[get_index(account_id)]; };
     const auto get_state = [this](AccountId account_id, const PaymentAttempt& payment) {
       return ids_.get_state(account_id, payment);
     };
     const ExecutionResult result =
-        evaluate_transaction(transaction, context, {find, nonce_table_, registry_, reservations_, get_state});
+        evaluate_transaction(transaction, context, {find, get_key, nonce_table_, registry_, reservations_, get_state});
     if (const auto* outcome = std::get_if<Outcome>(&result)) {
       apply_outcome(transaction, *outcome, descriptor,
                     StateWriter{find, nonce_table_, registry_, ids_, entry_counts_, reservations_});
+      if (const PublicKey* key = find_rotated_key(transaction, *outcome)) keys_[get_index(transaction.sender)] = *key;
       if (opens_account(transaction, *outcome)) {
+        keys_.push_back(get_opened_key(transaction));
         records_.push_back(make_opened_record(transaction, descriptor, account_count_));
         account_ids_.push_back(account_count_++);
       }
@@ -104,6 +108,7 @@ class PartialState {
         [this](AccountId account_id) -> const AccountRecord& { return *find_record(account_id); });
     ids_.export_ids(segment);
     for (size_t index = 0; index < segment.accounts.size(); ++index) {
+      segment.accounts[index].key = keys_[get_index(segment.account_ids[index])];
       segment.accounts[index].entry_count = entry_counts_.get_count(segment.account_ids[index]);
     }
     export_witness_reservations(segment, [this](AccountId account_id) -> const ReservationSet& {
@@ -116,13 +121,16 @@ class PartialState {
   void update_tree(const SegmentWitness& segment, PartialTree& tree) {
     std::vector<AccountId> account_ids = segment.account_ids;
     for (AccountId opened = segment.account_count; opened < account_count_; ++opened) account_ids.push_back(opened);
-    std::vector<const AccountRecord*> records;
+    std::vector<KeyedRecord> records;
     records.reserve(account_ids.size());
-    for (const AccountId account_id : account_ids) records.push_back(find_record(account_id));
+    for (const AccountId account_id : account_ids) {
+      const size_t index = get_index(account_id);
+      records.push_back({&keys_[index], &records_[index]});
+    }
     std::vector<Hash> leaves(records.size());
     hash_account_records(records, nonce_table_, leaves);
     for (size_t index = 0; index < leaves.size(); ++index)
-      extend_leaf(account_ids[index], *records[index], leaves[index]);
+      extend_leaf(account_ids[index], *records[index].record, leaves[index]);
     tree.update_leaves(account_ids, leaves);
   }
 
@@ -137,7 +145,7 @@ class PartialState {
 
  private:
   std::vector<Hash> compute_leaves() const {
-    std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
+    std::vector<Hash> leaves = hash_account_records(keys_, records_, nonce_table_);
     for (size_t index = 0; index < leaves.size(); ++index)
       extend_leaf(account_ids_[index], records_[index], leaves[index]);
     return leaves;
@@ -156,17 +164,21 @@ class PartialState {
 
   /// Only account_count_, which the root binds, decides whether an account exists.
   AccountRecord* find_record(AccountId account_id) {
-    if (account_id >= account_count_) return nullptr;
+    return account_id < account_count_ ? &records_[get_index(account_id)] : nullptr;
+  }
+
+  size_t get_index(AccountId account_id) const {
     const auto position = std::ranges::lower_bound(account_ids_, account_id);
     PROOFLEDGER_ASSERT(position != account_ids_.end() && *position == account_id, "the witness lacks account {}",
                        account_id);
-    return &records_[position - account_ids_.begin()];
+    return position - account_ids_.begin();
   }
 
   uint32_t account_count_;
   uint32_t placeholder_count_ = 0;
   std::vector<AccountId> account_ids_;
   std::vector<AccountRecord> records_;
+  std::vector<PublicKey> keys_;
   NonceTable nonce_table_;
   PartialIds ids_;
   EntryCounts entry_counts_;
@@ -373,12 +385,13 @@ std::vector<Account> export_witness_accounts(const SegmentWitness& witness, cons
     ranges.push_back({transaction.nonce, transaction.nonce});
     if (const Nonce last = get_last_nonce(transaction); last != transaction.nonce) ranges.push_back({last, last});
   }
+  const PublicKey unset_key;
   std::vector<Account> accounts;
   accounts.reserve(witness.account_ids.size());
   for (const AccountId account_id : witness.account_ids) {
     const AccountRecord& record = get_record(account_id);
     const auto ranges = record.has_nonce_set ? std::span(revealed_nonces[account_id]) : std::span<NonceRange>();
-    accounts.push_back(nonce_table.export_account(record, ranges));
+    accounts.push_back(nonce_table.export_account({&unset_key, &record}, ranges));
   }
   return accounts;
 }

@@ -7,11 +7,12 @@
 
 namespace proofledger {
 
-/// Sets leaves[i] to the base hash of *records[i], which is its leaf unless the account has a section.
-void hash_account_records(std::span<const AccountRecord* const> records, const NonceTable& nonce_table,
-                          std::span<Hash> leaves);
+/// Sets leaves[i] to the base hash of records[i], which is its leaf unless the account has a section.
+void hash_account_records(std::span<const KeyedRecord> records, const NonceTable& nonce_table, std::span<Hash> leaves);
 
-std::vector<Hash> hash_account_records(std::span<const AccountRecord> records, const NonceTable& nonce_table);
+/// keys[i] belongs to records[i].
+std::vector<Hash> hash_account_records(std::span<const PublicKey> keys, std::span<const AccountRecord> records,
+                                       const NonceTable& nonce_table);
 /// Returns the leaves, with the sections.
 std::vector<Hash> hash_accounts(std::span<const Account> accounts);
 

@@ -19,6 +19,8 @@ constexpr size_t node_batch_size = 32;
 constexpr size_t parallel_bucket_count_min = 2048;
 /// A parallel update has one task for each subtree this far below the root.
 constexpr uint32_t task_depth = 5;
+/// Each task of build_root() hashes the subtree of one node at this level.
+constexpr uint32_t build_task_level = 16;
 constexpr size_t section_task_size_min = 512;
 constexpr unsigned thread_count_max = 4;
 
@@ -46,7 +48,7 @@ class BucketNodes {
     for (const size_t bucket : buckets) {
       const size_t end = std::min<size_t>((bucket + 1) * bucket_account_count, store.get_account_count());
       for (size_t account_id = bucket * bucket_account_count; account_id < end; ++account_id) {
-        records_.push_back(&store.get_record(static_cast<AccountId>(account_id)));
+        records_.push_back(store.get_keyed_record(static_cast<AccountId>(account_id)));
       }
     }
     levels_[0].resize(records_.size());
@@ -85,16 +87,14 @@ class BucketNodes {
   std::vector<uint32_t> extended_indexes_;
   std::vector<std::array<Hash, 2>> extended_inputs_;
   std::vector<Hash> extended_leaves_;
-  std::vector<const AccountRecord*> records_;
+  std::vector<KeyedRecord> records_;
   std::array<std::vector<Hash>, bucket_level + 1> levels_;
 };
 
 void prefetch_buckets(const AccountStore& store, std::span<const uint32_t> buckets) {
   for (const size_t bucket : buckets) {
     const size_t end = std::min<size_t>((bucket + 1) * bucket_account_count, store.get_account_count());
-    for (size_t account_id = bucket * bucket_account_count; account_id < end; ++account_id) {
-      prefetch_address(&store.get_record(static_cast<AccountId>(account_id)));
-    }
+    store.prefetch_accounts(bucket * bucket_account_count, end);
   }
 }
 
@@ -103,15 +103,40 @@ void prefetch_buckets(const AccountStore& store, std::span<const uint32_t> bucke
 StateTree::StateTree(const AccountStore& store, const IdTrieView& ids)
     : store_(store), ids_(ids), workers_(std::min(get_core_count(), thread_count_max)) {}
 
-void StateTree::invalidate_all_accounts() {
-  dirty_buckets_.resize(get_level_width(store_.get_account_count(), bucket_level));
-  std::iota(dirty_buckets_.begin(), dirty_buckets_.end(), 0);
+Hash StateTree::build_root() {
   for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) {
     if (ids_.compute_root(account_id) || store_.get_entry_counts().get_count(account_id) != 0 ||
         store_.get_record(account_id).has_reservations) {
       invalidate_sections(account_id);
     }
   }
+  update_dirty_sections();
+  resize_levels();
+  dirty_buckets_.clear();
+  std::vector<uint32_t> roots(levels_[build_task_level].size());
+  std::iota(roots.begin(), roots.end(), 0);
+  run_in_parallel(roots.size(), get_core_count(), [this](size_t index) {
+    constexpr size_t task_bucket_count = size_t{1} << (build_task_level - bucket_level);
+    const size_t first_bucket = index * task_bucket_count;
+    std::vector<uint32_t> buckets(std::min(task_bucket_count, levels_[bucket_level].size() - first_bucket));
+    std::iota(buckets.begin(), buckets.end(), static_cast<uint32_t>(first_bucket));
+    update_buckets(buckets);
+    update_ancestors(buckets, bucket_level, build_task_level);
+  });
+  update_ancestors(roots, build_task_level, root_level);
+  return hash_root();
+}
+
+void StateTree::resize_levels() {
+  for (uint32_t level = bucket_level; level <= root_level; ++level) {
+    levels_[level].resize(get_level_width(store_.get_account_count(), level));
+  }
+}
+
+Hash StateTree::hash_root() const {
+  const uint32_t account_count = store_.get_account_count();
+  return hash_state_root(account_count, account_count == 0 ? Hash() : levels_[root_level][0],
+                         hash_registry(store_.get_registry()));
 }
 
 void StateTree::update_dirty_sections() {
@@ -143,10 +168,7 @@ void StateTree::update_sections(AccountId account_id) {
 
 Hash StateTree::update_root() {
   update_dirty_sections();
-  const uint32_t account_count = store_.get_account_count();
-  for (uint32_t level = bucket_level; level <= root_level; ++level) {
-    levels_[level].resize(get_level_width(account_count, level));
-  }
+  resize_levels();
   std::vector<uint32_t> buckets = std::exchange(dirty_buckets_, {});
   std::erase_if(buckets, [count = levels_[bucket_level].size()](uint32_t bucket) { return bucket >= count; });
   if (buckets.size() < parallel_bucket_count_min) {
@@ -154,8 +176,7 @@ Hash StateTree::update_root() {
   } else {
     update_paths_in_parallel(buckets);
   }
-  return hash_state_root(account_count, account_count == 0 ? Hash() : levels_[root_level][0],
-                         hash_registry(store_.get_registry()));
+  return hash_root();
 }
 
 void StateTree::update_paths_in_parallel(const std::vector<uint32_t>& buckets) {

@@ -21,7 +21,8 @@ class StateTree {
   void invalidate_account(AccountId account_id) { dirty_buckets_.push_back(account_id >> bucket_level); }
   /// Must accompany invalidate_account() if a section changed, also by the removal of the account.
   void invalidate_sections(AccountId account_id) { dirty_section_accounts_.push_back(account_id); }
-  void invalidate_all_accounts();
+  /// Hashes all accounts on all cores, and returns the state root.
+  Hash build_root();
   /// Rehashes the paths of the invalidated accounts, and returns the state root.
   Hash update_root();
 
@@ -33,6 +34,8 @@ class StateTree {
   std::span<const Hash> get_level(uint32_t level) const { return levels_[level].get_span(); }
 
  private:
+  void resize_levels();
+  Hash hash_root() const;
   void update_dirty_sections();
   void update_sections(AccountId account_id);
   /// Rehashes the paths of the unsorted buckets `indexes` up to `top_level`, and leaves there the indexes at that

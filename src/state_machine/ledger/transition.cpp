@@ -153,7 +153,7 @@ Outcome evaluate_postings(const Transaction& transaction, const StateReader& sta
   for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) {
     const AccountRecord* cosigner = state.find_account(cosignature.account_id);
     if (cosigner == nullptr) return Outcome::unknown_account;
-    if (cosigner->key != cosignature.public_key) return Outcome::wrong_cosigner_key;
+    if (state.get_key(cosignature.account_id) != cosignature.public_key) return Outcome::wrong_cosigner_key;
     if (const auto failure = check_cosigner_ids(transaction, cosignature, *cosigner, state)) return *failure;
   }
   Outcome outcome = Outcome::applied;
@@ -230,7 +230,8 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
     return SkipReason::wrong_generation;
   }
   if (is_expired(transaction, context)) return SkipReason::expired;
-  if (transaction.public_key != sender.key && find_kind<ExpireReservation>(transaction.operation) == nullptr) {
+  if (transaction.public_key != state.get_key(transaction.sender) &&
+      find_kind<ExpireReservation>(transaction.operation) == nullptr) {
     return SkipReason::wrong_key;
   }
   if (const auto reason = check_mode(sender.get_mode(), transaction.format, transaction.payment)) return reason;
@@ -286,8 +287,7 @@ AccountRecord make_opened_record(const Transaction& transaction, const BlockDesc
                                  AccountId account_id) {
   const auto& opening = std::get<OpenAccount>(transaction.operation);
   const bool has_salt = descriptor.rules_version != RulesVersion::version_1;
-  AccountRecord record{.key = opening.owner_key,
-                       .currency = opening.currency,
+  AccountRecord record{.currency = opening.currency,
                        .salt = has_salt ? derive_salt(transaction, descriptor, account_id) : 0};
   record.set_mode(transaction.format == TransactionFormat::version_1 ? AccountMode::legacy : AccountMode::ids);
   return record;

@@ -15,9 +15,11 @@ namespace proofledger {
 
 /// find_record returns null for an account that does not exist. The rules call it only with the ids of
 /// visit_named_accounts(), use more of the registry than is_retired() only if reads_registry() holds, and call
-/// get_attempt_state only for existing accounts, with visit_named_attempts().
+/// get_attempt_state only for existing accounts, with visit_named_attempts(). They call get_key only for an existing
+/// sender or cosigner.
 struct StateReader {
   std::function<const AccountRecord*(AccountId)> find_record;
+  std::function<const PublicKey&(AccountId)> get_key;
   const NonceTable& nonce_table;
   const Registry& registry;
   const ReservationTable& reservations;
@@ -66,6 +68,16 @@ ExecutionResult evaluate_transaction(const Transaction& transaction, const Trans
 
 /// Returns a value that only those who see both `transaction` and `descriptor` can compute.
 uint64_t derive_salt(const Transaction& transaction, const BlockDescriptor& descriptor, AccountId account_id);
+
+/// Returns the sender's key after `transaction`, or null unless `outcome` changes it.
+inline const PublicKey* find_rotated_key(const Transaction& transaction, Outcome outcome) {
+  const auto* rotation = std::get_if<RotateKey>(&transaction.operation);
+  return rotation != nullptr && outcome == Outcome::applied ? &rotation->new_key : nullptr;
+}
+
+inline const PublicKey& get_opened_key(const Transaction& transaction) {
+  return std::get<OpenAccount>(transaction.operation).owner_key;
+}
 
 AccountRecord make_opened_record(const Transaction& transaction, const BlockDescriptor& descriptor,
                                  AccountId account_id);
