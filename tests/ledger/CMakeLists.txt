@@ -1,1 +1,1 @@
-add_module_tests(ledger test_support)
+add_module_tests(ledger simulator test_support)

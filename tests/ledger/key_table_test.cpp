@@ -3,7 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <cstring>
-#include <random>
+
+#include "simulator/seeded_random.hpp"
 
 namespace proofledger {
 namespace {
@@ -64,7 +65,7 @@ TEST(KeyTableTest, MatchesACopyOfAllKeysForEachBlock) {
     /// False for a rotation.
     std::vector<bool> is_append;
   };
-  std::mt19937_64 random(1);
+  SeededRandom random(1);
   KeyTable table;
   std::deque<ModelBlock> blocks(1);
   for (uint32_t index = 0; index < chunk_key_count - 100; ++index) {
@@ -84,14 +85,14 @@ TEST(KeyTableTest, MatchesACopyOfAllKeysForEachBlock) {
       blocks.push_back({.keys = blocks.back().keys});
       auto& [keys, is_append] = blocks.back();
       while (is_append.size() < 1000) {
-        const PublicKey key = make_key(random());
-        is_append.push_back(random() % 8 == 0);
+        const PublicKey key = make_key(random.draw_uint64());
+        is_append.push_back(random.draw_uint64() % 8 == 0);
         if (is_append.back()) {
           table.append_key(keys.emplace_back(key));
           continue;
         }
-        const auto account_id =
-            static_cast<AccountId>(keys.size() - 1 - (random() % (random() % 2 == 0 ? 200 : 60'000)));
+        const auto account_id = static_cast<AccountId>(
+            keys.size() - 1 - (random.draw_uint64() % (random.draw_uint64() % 2 == 0 ? 200 : 60'000)));
         table.rotate_key(account_id, keys[account_id] = key, finalized_height + blocks.size() - 1);
       }
     }

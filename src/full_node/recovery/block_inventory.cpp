@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration recheck_pass_interval = 10s;
 constexpr Duration recheck_segment_interval = 250ms;
+/// A start compares at least this many of the newest heights, whose files were the last to be written.
+constexpr Height recent_height_count = 1024;
+/// Limits the duration of one job.
+constexpr uint64_t skipped_segment_count_max = 1024;
 constexpr FileFormat file_format{{'P', 'L', 'U', 'N', 'P', 'R', 'O', 'V'}, 1};
 
 /// Returns at most stored_range_count_max ranges.
@@ -83,6 +87,48 @@ CheckResult check_next_segment(const RecoveryContext& context, Height first_heig
   return result;
 }
 
+struct CheckRequest {
+  Hash chain_id;
+  uint64_t segment_height_count = 0;
+  Height first_height = 0;
+  Height height_max = 0;
+  HeightSet recorded_heights;
+  bool skips_unchanged_segments = false;
+};
+
+/// Like check_next_segment(), but uses and updates `segments`, which it opens once a segment is old. Blocking.
+CheckResult run_check(const RecoveryContext& context, const CheckRequest& request,
+                      std::unique_ptr<CheckedSegments>& segments) {
+  const uint64_t height_count = request.segment_height_count;
+  const auto get_segment_heights = [&](Height height) {
+    const Height first_height = height - ((height - 1) % height_count);
+    return HeightInterval(first_height, first_height + height_count);
+  };
+  const auto is_old = [&](const HeightInterval& heights) {
+    return heights.upper() + recent_height_count <= request.height_max;
+  };
+  const HeightInterval heights = get_segment_heights(request.first_height);
+  if (is_old(heights) && !segments) segments = CheckedSegments::open(context, request.chain_id, height_count);
+  if (!is_old(heights) || !segments) {
+    return check_next_segment(context, request.first_height, request.height_max, request.recorded_heights);
+  }
+  HeightInterval next_heights = heights;
+  for (uint64_t count = 0;
+       request.skips_unchanged_segments && count < skipped_segment_count_max && is_old(next_heights) &&
+       !boost::icl::intersects(request.recorded_heights, next_heights) && segments->is_complete(next_heights.lower());
+       ++count) {
+    next_heights = get_segment_heights(next_heights.upper());
+  }
+  if (next_heights != heights) return {.last_height = next_heights.lower() - 1};
+
+  const std::optional<Hash> fingerprint = segments->compute_fingerprint(heights.lower());
+  CheckResult result = check_next_segment(context, request.first_height, request.height_max, request.recorded_heights);
+  const bool is_complete = request.first_height == heights.lower() && result.last_height + 1 >= heights.upper() &&
+                           !boost::icl::intersects(result.missing_heights + result.unprovable_heights, heights);
+  segments->record_check(heights.lower(), is_complete ? fingerprint : std::nullopt);
+  return result;
+}
+
 }  // namespace
 
 BlockInventory::BlockInventory(const RecoveryContext& context)
@@ -121,11 +167,15 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
   is_in_job_ = true;
   run_job(
       queue_,
-      [this, previous_height, height_max, recorded_heights = recorded_heights_,
-       chain_id = context_.holder.chain->chain_id] {
+      [this, request = CheckRequest{.chain_id = context_.holder.chain->chain_id,
+                                    .segment_height_count = context_.shards.get_segment_height_count(),
+                                    .first_height = previous_height + 1,
+                                    .height_max = height_max,
+                                    .recorded_heights = recorded_heights_,
+                                    .skips_unchanged_segments = !is_checked()}] {
         // Restores a corrupt or deleted file.
-        store_heights(context_.holder.runtime.file_system, path_, chain_id, recorded_heights);
-        return check_next_segment(context_, previous_height + 1, height_max, recorded_heights);
+        store_heights(context_.holder.runtime.file_system, path_, request.chain_id, request.recorded_heights);
+        return run_check(context_, request, checked_segments_);
       },
       [this, previous_height, on_done = std::move(on_done),
        known_heights = missing_heights_ + omitted_heights_](const CheckResult& result) {

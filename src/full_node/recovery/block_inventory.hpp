@@ -1,5 +1,6 @@
 #pragma once
 
+#include "recovery/checked_segments.hpp"
 #include "recovery/copy_map.hpp"
 #include "recovery/recovery_context.hpp"
 
@@ -7,6 +8,7 @@ namespace proofledger {
 
 /// Knows which final blocks this holder stores. It compares the listing of the block store with the final headers at
 /// the start, after a skip to a snapshot, and periodically. It reads no block: readers report the corrupt ones.
+/// Only the periodic check repeats the comparison for an old segment whose files are unchanged.
 class BlockInventory {
  public:
   explicit BlockInventory(const RecoveryContext& context);
@@ -50,6 +52,8 @@ class BlockInventory {
   const RecoveryContext& context_;
   JobQueue& queue_;
   const std::filesystem::path path_;
+  /// Used only by jobs. Null until a segment is old.
+  std::unique_ptr<CheckedSegments> checked_segments_;
   /// The content of `path_`. After a start, these heights count as unprovable until a check proves them.
   HeightSet recorded_heights_;
   HeightSet missing_heights_;

@@ -18,10 +18,6 @@ constexpr Duration retry_delay = 20ms;
 constexpr Duration object_retry_delay = 1s;
 constexpr Duration results_timeout = 250ms;
 constexpr uint32_t results_timeout_factor_max = 16;
-/// Scrubbing reads 100,000 transactions, or 15 MB, each second.
-constexpr Duration scrub_time_per_transaction = 10us;
-/// Updates can be this far apart, and scrubbing makes up for the time in between.
-constexpr Duration scrub_burst_duration = 20ms;
 
 /// Returns null unless `results` lead to the outcome root of `header`.
 CommittedBlockPtr rebuild_block(const BlockHeader& header, const BlockPtr& block, BlockResults results) {
@@ -49,11 +45,15 @@ HistoryCursor::HistoryCursor(RecoveryContext& context, BlockInventory& inventory
       queued_height_(context.outcome_index.get_indexed_height()),
       results_sources_(context.holder),
       replayer_(context),
-      scrub_cursor_(context.holder.runtime, scrub_interval),
-      next_scrub_time_(context.holder.get_time()) {}
+      scrub_schedule_(
+          context.holder.runtime, queue_,
+          {.file = {context.snapshot_directory.parent_path() / "scrub-progress", context.holder.chain->chain_id},
+           .pass_interval = scrub_interval,
+           .has_indexed_blocks = queued_height_ != 0}) {}
 
 void HistoryCursor::handle_finalized(const CommittedBlockPtr& block) {
   const Height height = block->header.height;
+  scrub_schedule_.handle_finalized(block->header);
   if (height == queued_height_ + 1) ++queued_height_;
   if (height <= queued_height_) return;
   // The pipeline has moved to another snapshot.
@@ -163,14 +163,16 @@ void HistoryCursor::add_backfill_slots() {
 void HistoryCursor::add_scrub_slots() {
   // During a replay, the header store may not have the headers of all indexed blocks yet.
   if (context_.pipeline.get_finalized_height() < queued_height_) return;
-  bool may_start_pass = scrub_cursor_.get_remaining_count() == 0 && count_scrub_slots() == 0;
-  if (std::exchange(has_started_scrubbing_, true) && may_start_pass) is_verified_ = true;
+  HeightSet pending_heights;
+  for (const auto& [height, slot] : slots_) {
+    if (height <= queued_height_) pending_heights += HeightInterval(height, height + 1);
+  }
+  scrub_schedule_.update(pending_heights, inventory_.get_missing_heights());
   // The ObjectService scrubs the offloaded blocks.
   const Height pruned_height =
       std::max(context_.header_store.get_pruned_height(), context_.block_store.get_offloaded_height());
-  while (context_.holder.get_time() >= next_scrub_time_ && count_scrub_slots() < scrub_window_size) {
-    if (!std::exchange(may_start_pass, false) && scrub_cursor_.get_remaining_count() == 0) return;
-    const auto height = scrub_cursor_.take_height(pruned_height, queued_height_);
+  while (count_scrub_slots() < scrub_window_size) {
+    const auto height = scrub_schedule_.take_height(pruned_height, queued_height_);
     if (!height) return;
     // After a discard of the index, the pass also has heights that the backfill reads.
     if (*height > pruned_height && *height <= queued_height_ && inventory_.is_stored(*height))
@@ -179,8 +181,7 @@ void HistoryCursor::add_scrub_slots() {
 }
 
 uint64_t HistoryCursor::count_unverified_blocks() const {
-  if (is_verified_) return 0;
-  return has_started_scrubbing_ ? scrub_cursor_.get_remaining_count() + count_scrub_slots() : queued_height_;
+  return is_verified() ? 0 : scrub_schedule_.count_remaining_heights(queued_height_) + count_scrub_slots();
 }
 
 void HistoryCursor::update_slot(Height height, Slot& slot) {
@@ -220,9 +221,7 @@ void HistoryCursor::read_block(Height height, Slot& slot) {
 void HistoryCursor::handle_block(Slot& slot, const BlockPtr& block) {
   slot.state = Slot::State::complete;
   if (slot.header.height <= queued_height_) {
-    if (!is_verified_) return;
-    next_scrub_time_ = std::max(next_scrub_time_, context_.holder.get_time() - scrub_burst_duration) +
-                       scrub_time_per_transaction * static_cast<int64_t>(estimate_replay_cost(slot.header));
+    scrub_schedule_.handle_read(slot.header);
   } else if (block->transactions.empty()) {
     slot.committed = rebuild_block(slot.header, block, {});
   } else {

@@ -6,8 +6,8 @@
 #include "availability/source_selector.hpp"
 #include "recovery/block_restorer.hpp"
 #include "recovery/results_replayer.hpp"
+#include "recovery/scrub_schedule.hpp"
 #include "runtime/node.hpp"
-#include "storage/scrub_cursor.hpp"
 
 namespace proofledger {
 
@@ -15,8 +15,7 @@ namespace proofledger {
 ///
 /// Above the indexed height it runs at full speed, and also obtains each block's results and feeds the outcome index
 /// (backfill). A block is indexed only after it was read from the disk, so the index is the durable position of the
-/// backfill. Up to the indexed height it runs in rate-limited passes (scrubbing); damaged blocks are not counted
-/// against that rate. Readiness waits for the first pass, so that one has no limit.
+/// backfill. Up to the indexed height it reads what the ScrubSchedule selects (scrubbing).
 class HistoryCursor {
  public:
   /// `is_unrecoverable` returns true for a block whose execution needs a lost block. The index skips
@@ -34,10 +33,10 @@ class HistoryCursor {
   Height get_queued_height() const { return queued_height_; }
   /// Returns true if the index has stored all old blocks durably, and follows the pipeline.
   bool is_index_complete() const;
-  /// Returns true once this process has read every block that an earlier one indexed. Replay and the backfill read the
-  /// others.
-  bool is_verified() const { return is_verified_; }
-  /// Returns the number of blocks that the first pass has yet to read.
+  /// Returns true once this process has read the indexed blocks that were overdue at its start. Replay and the backfill
+  /// read those that are not indexed.
+  bool is_verified() const { return scrub_schedule_.is_caught_up(); }
+  /// Returns an upper bound of the blocks that is_verified() waits for.
   uint64_t count_unverified_blocks() const;
   /// Returns true while the recomputation of results lacks a block below the indexed height.
   bool needs_all_blocks() const { return needs_all_blocks_; }
@@ -105,10 +104,7 @@ class HistoryCursor {
   bool is_replayer_in_job_ = false;
   bool needs_all_blocks_ = false;
   uint64_t replayed_block_count_ = 0;
-  ScrubCursor scrub_cursor_;
-  TimePoint next_scrub_time_;
-  bool has_started_scrubbing_ = false;
-  bool is_verified_ = queued_height_ == 0;
+  ScrubSchedule scrub_schedule_;
   uint64_t backfilled_block_count_ = 0;
 };
 

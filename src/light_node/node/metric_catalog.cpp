@@ -119,7 +119,7 @@ const std::vector<CatalogEntry> catalog{
     {"custody_samples_total", "Blocks whose copies were counted"},
     {"failed_custody_challenges_total", "Custody challenges that other holders failed"},
     {"unanswerable_custody_challenges_total", "Custody challenges that this holder could not answer"},
-    {"unscrubbed_blocks", "Blocks that the first scrub has yet to check"},
+    {"unscrubbed_blocks", "Upper bound of the blocks that a restarted holder must read before it is ready"},
     {"prunable_blocks", "Blocks that are past retention but not pruned"},
     {"omitted_blocks", "Old blocks that are assigned to other holders and not stored here"},
     {"surplus_blocks", "Old blocks that are assigned to other holders but not deleted yet"},

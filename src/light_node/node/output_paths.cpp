@@ -64,11 +64,11 @@ bool is_genesis_file(const fs::path& path) {
 
 /// Returns true if `file` is `data_directory`, one of its parents, or belongs to one of its stores.
 bool conflicts_with_data(const fs::path& file, const fs::path& data_directory) {
-  constexpr std::array store_names{
-      "blocks",          "consensus",       "evidence",           "handovers",         "headers",
-      "identity",        "index",           "pruned-height",      "pruned-timestamps", "rules-heights",
-      "snapshots",       "timestamps",      "unprovable-heights", "voting-record",     "voting-sequence",
-      "voting-start-id", "handovers.spare", "offloaded-height"};
+  constexpr std::array store_names{"blocks",          "checked-segments",  "consensus",          "evidence",
+                                   "handovers",       "headers",           "identity",           "index",
+                                   "pruned-height",   "pruned-timestamps", "rules-heights",      "scrub-progress",
+                                   "snapshots",       "timestamps",        "unprovable-heights", "voting-record",
+                                   "voting-sequence", "voting-start-id",   "handovers.spare",    "offloaded-height"};
   if (data_directory.empty()) return false;
   return is_path_within(data_directory, file) || std::ranges::any_of(store_names, [&](const char* name) {
            return is_path_within(file, data_directory / name) ||

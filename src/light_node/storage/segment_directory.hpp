@@ -32,6 +32,7 @@ class SegmentDirectory {
   /// subdirectory in which their count reaches `count_target`.
   std::vector<Height> list_segments(Height height, size_t count_target = SIZE_MAX) const;
 
+  std::filesystem::path get_log_path(Height first_height, const SegmentFileKind& kind) const;
   /// Opens or creates a file of a segment. Its name is durable after sync_names().
   Result<RecordLog> open_log(Height first_height, const SegmentFileKind& kind) const;
   /// Returns true if a file of a segment exists, and a read of it fails.
@@ -52,7 +53,6 @@ class SegmentDirectory {
   /// Returns the first height of the subdirectory that covers `height` >= 1.
   Height get_group_height(Height height) const;
   std::filesystem::path get_group_path(Height group_height) const;
-  std::filesystem::path get_log_path(Height first_height, const SegmentFileKind& kind) const;
   FileIdentity get_identity(Height first_height, const SegmentFileKind& kind) const;
 
   struct StoredSegment {

@@ -18,17 +18,24 @@ Result<Value> read_value_file(FileSystem& file_system, const std::filesystem::pa
   return value;
 }
 
-template <typename Value>
-void write_value_file(FileSystem& file_system, const std::filesystem::path& path, const FileIdentity& identity,
-                      const Value& value) {
+/// `encode_payload` gets the temporary path of the new file, and returns its record.
+template <typename Encoder>
+void replace_record_file(FileSystem& file_system, const std::filesystem::path& path, const FileIdentity& identity,
+                         const Encoder& encode_payload) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
   if (file_system.exists(temporary_path)) file_system.remove_file(temporary_path);
   auto log = RecordLog::open(file_system, temporary_path, OpenMode::read_write_create, identity);
   if (!log) throw IoError(log.error().message);
-  log->append_record(encode(value));
+  log->append_record(encode_payload(temporary_path));
   log->sync();
   file_system.rename_file(temporary_path, path);
   file_system.sync_directory(path.parent_path());
+}
+
+template <typename Value>
+void write_value_file(FileSystem& file_system, const std::filesystem::path& path, const FileIdentity& identity,
+                      const Value& value) {
+  replace_record_file(file_system, path, identity, [&](const std::filesystem::path&) { return encode(value); });
 }
 
 }  // namespace proofledger

@@ -1,0 +1,1 @@
+add_module_tests(recovery proofledger_recovery simulator)
