@@ -40,3 +40,9 @@ With provers that are also over half busy, stalls of 100 ms make proving itself 
 
 During a stall the lanes' recent counts do not change, so the producers of a lost site kept their shares, while their clients moved to the others and resent their
 unanswered transfers. A lane that does not respond now has no share, and its earlier load of three times `queue_delay_max_ms` is granted once for the resends.
+
+## Still missed
+
+With stalls of 150 ms, three of eight seeds still refuse 1 to 16 transfers. I guessed that a producer's own stall made its waiting transactions look overdue, but leaving that time out changed nothing.
+
+On the real hosts, a later run at 600,000 a second had 1,092 refusals and a p99 of 743 ms, against 3 million and 14 s. Those hosts had less steal time, so the run does not isolate this change.
