@@ -83,3 +83,6 @@ instead, verifies each aggregator's total, and publishes the signers: 500 bytes 
 `AggregatorTest.ValidatorsLeaveAnAggregatorThatDropsVotesAndNoOther` has every validator gone within 7 s. An aggregator that delays sums by under 1 s is still not left; the relays bound that delay.
 
 The search for a fallback was not changed. Faulty relays delay nothing while an aggregator works, and still cost seconds without one.
+
+With 20% of 100 validators offline and 1% loss on home links, the simulated p99 is 428 ms regionally and 1,033 ms globally. With all of them in the leader's site it is 411 and 1,067 ms.
+The targets are 500 and 1,300. These are single runs of 3 s, with `--scale 64 --seed 31`.
