@@ -36,3 +36,18 @@ yet to record, about 0.5% of all. A corrupt old header is now left to the header
 
 Each final transaction adds one to the 100,000 a second, so scrubbing outpaces any load without a setting. Under load that costs as many disk reads as the block log writes, and an estimated
 0.7 µs of CPU for each transfer, from the 12.7 s on two threads above. Checking only the record's checksum would save most of that CPU, and was not tried.
+
+## Results
+
+`ScrubScheduleTest.ReadsOfARestartDoNotGrowWithTheHistory` counts 101 blocks read before readiness with histories of 1,000, 10,000 and 100,000 blocks. The old rule read all of them.
+
+Real processes were timed only on a shared 32-core machine with a load average of 44 to 80, both versions at once, with 4 producers and 10,000 wallets:
+`bench/restart_benchmark.py --rate 20000 --load-seconds 15 135 --restarts 3 --audit --cores 32`, with a `scrub_interval_ms` of 2,000 and a snapshot every 100,000 transfers.
+
+| Transfers | Ready at `eaaad5c4`, s | Ready now, s | Resumed audit of 20,000 more, s |
+|---|---|---|---|
+| 0.3 million | 0.89, 0.46, 0.62 | 0.56, 0.50, 0.55 | 0.23 |
+| 3 million | 0.81, 1.07, 0.81 | 0.89, 0.70, 0.50 | 0.15 |
+
+The resumed audit does not grow. **The times to ready decide nothing:** the median rose by 27%, against a target of 20%, but the spread of one size is larger, and at 3 million the new
+version was ready as soon as it served. Even the old version reads that history in under a second. A valid comparison needs an idle machine and 30 million transfers or more.
