@@ -61,12 +61,12 @@ class ProverPoolTest : public HolderFixture {
   }
 
   /// Returns the number of jobs that the prover answered.
-  size_t answer_jobs(uint32_t prover_index, uint16_t pace_percent = 100) {
+  size_t answer_jobs(uint32_t prover_index, uint16_t pace_percent = 100, uint32_t duration_ms = UINT32_MAX) {
     Checkpoint end = make_boundary_checkpoint(genesis_header);
     end.transaction_index = job_cost / 1ms;
     const Proof proof = make_proof(make_boundary_checkpoint(genesis_header), end);
     const std::vector<uint64_t> job_ids = take_job_ids(prover_index);
-    for (const uint64_t job_id : job_ids) receive(prover_index, JobResult{job_id, proof, pace_percent});
+    for (const uint64_t job_id : job_ids) receive(prover_index, JobResult{job_id, proof, pace_percent, duration_ms});
     run_for(4ms);
     return job_ids.size();
   }
@@ -212,6 +212,18 @@ TEST_F(ProverPoolTest, SizesJobsByThePaceOfTheirProvers) {
   const std::vector<JobPlan> jobs = pool.plan_jobs(8, 30);
   EXPECT_THAT(list_fields(jobs, &JobPlan::prover_index), ElementsAre(4, 0));
   EXPECT_EQ(jobs.at(0).share, 2 * jobs.at(1).share);
+}
+
+TEST_F(ProverPoolTest, LinkThatIsSlowerThanTheThreadsSetsThePace) {
+  // Each prover's four jobs occupy its threads for 32 ms.
+  for (int wave = 0; wave < 40; ++wave) {
+    submit_jobs(8);
+    run_for(74ms);
+    answer_jobs(0, 100, /*duration_ms=*/10);
+    answer_jobs(4, 100, /*duration_ms=*/60);
+  }
+  EXPECT_EQ(pool.get_repeated_job_count(), 0U);
+  EXPECT_GT(pool.compute_pace_percent(), 120);
 }
 
 TEST_F(ProverPoolTest, BoundsAReportedPaceByTheMedian) {

@@ -43,6 +43,8 @@ struct JobResult {
   std::variant<Proof, Error> result;
   /// The duration of the prover's recent segments, in percent of their cost in the profile.
   uint16_t pace_percent = 100;
+  /// From the arrival of the job to this result.
+  uint32_t duration_ms = UINT32_MAX;
 };
 
 using ProverResponse = std::variant<ProverCapacity, JobResult>;

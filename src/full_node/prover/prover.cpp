@@ -1,10 +1,10 @@
 #include "prover/prover.hpp"
 
-#include <cmath>
 #include <map>
 
 #include "ledger/segment_split.hpp"
 #include "membership/epoch_tracker.hpp"
+#include "proof/pace_meter.hpp"
 #include "prover/proof_system.hpp"
 #include "prover/step_queue.hpp"
 #include "runtime/step_timer.hpp"
@@ -27,32 +27,6 @@ struct ProducerQueue {
   uint32_t running_count = 0;
   /// The virtual time of start-time fair queuing: it advances by the duration of each step.
   Duration service_time{};
-};
-
-/// Measures the duration of segments relative to their cost. Waiting does not count, so it is independent of the load.
-class PaceMeter {
- public:
-  void add_segment(Duration duration, Duration cost) {
-    const Seconds weight = std::max<Seconds>(duration, cost);
-    const double decay = std::exp(-std::min(weight / horizon, 1.0 / segment_count_min));
-    duration_sum_ = (duration_sum_ * decay) + duration;
-    cost_sum_ = (cost_sum_ * decay) + cost;
-  }
-
-  uint16_t get_percent() const {
-    return static_cast<uint16_t>(std::clamp(100 * duration_sum_ / cost_sum_, 100.0, double{UINT16_MAX}));
-  }
-
- private:
-  using Seconds = std::chrono::duration<double>;
-
-  /// The average covers this much thread time, and at least `segment_count_min` segments.
-  static constexpr Seconds horizon = 3s;
-  static constexpr int segment_count_min = 8;
-
-  /// The initial values keep the fixed costs of a few tiny segments from counting as a pace.
-  Seconds duration_sum_ = 50ms;
-  Seconds cost_sum_ = 50ms;
 };
 
 struct RunningStep {
@@ -278,7 +252,7 @@ class Prover final : public Node {
 
   void measure_pace(const Step& step, TimePoint start_time) {
     const Duration cost = compute_step_cost(step, get_profile()) / slot_width_;
-    if (cost >= 1ms) pace_.add_segment(runtime_.scheduler.get_time() - start_time, cost);
+    pace_.add_sample(runtime_.scheduler.get_time() - start_time, cost);
   }
 
   void finish_step(uint32_t producer_index, const Step& step, Result<StepOutput> output) {
@@ -291,6 +265,7 @@ class Prover final : public Node {
       timer_.record_step(step.is_merge_job ? "prover_merge_job" : "prover_witness_job", step.arrival_time);
       counters_["rejected_jobs_total"] += std::holds_alternative<Error>(result->result);
       result->pace_percent = pace_.get_percent();
+      result->duration_ms = static_cast<uint32_t>((runtime_.scheduler.get_time() - step.arrival_time) / 1ms);
       send_response(producer_index, std::move(*result));
     }
     return_job_if_over_quota(producer_index, step.job_id);
@@ -323,7 +298,8 @@ class Prover final : public Node {
   StepTimer timer_{runtime_.scheduler};
   std::shared_ptr<const EpochState> epoch_;
   std::vector<ProducerQueue> queues_;
-  PaceMeter pace_;
+  /// Of segments. Their waiting does not count, so it is independent of the load.
+  PaceMeter pace_{/*horizon=*/3s};
   /// Of the running steps.
   std::map<const Step*, TimePoint> start_times_;
   bool is_draining_ = false;

@@ -242,9 +242,10 @@ void ProverPool::add_dispatch(Job& job, uint32_t prover_index) {
   }
   Prover& prover = provers_[prover_index];
   // The grace period doubles the interval between the repeats of one job.
-  job.dispatches.push_back(
-      {prover_index, tracker_.add_assignment(prover_index, costs_.estimate_work(job.size, prover.thread_count),
-                                             context_.get_time() - job.first_dispatch_time)});
+  job.dispatches.push_back({prover_index,
+                            tracker_.add_assignment(prover_index, costs_.estimate_work(job.size, prover.thread_count),
+                                                    context_.get_time() - job.first_dispatch_time),
+                            context_.get_time()});
   // A prover answers each job id once.
   if (prover.probe_job_id == job.id) prover.probe_job_id = 0;
 }
@@ -339,7 +340,9 @@ ProverPool::Extent ProverPool::get_extent(const JobInput& input) {
 
 void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
   auto* error = std::get_if<Error>(&result.result);
-  if (error == nullptr) tracker_.set_pace(prover_index, result.pace_percent);
+  // The slower of the link and the threads limits what a prover takes.
+  if (error == nullptr)
+    tracker_.set_pace(prover_index, std::max(result.pace_percent, provers_[prover_index].link_pace.get_percent()));
   if (Prover& prover = provers_[prover_index]; prover.probe_job_id != 0 && prover.probe_job_id == result.job_id) {
     prover.probe_job_id = 0;
     if (error == nullptr) verify_result(prover_index, std::move(result), prover.probe_extent);
@@ -351,7 +354,18 @@ void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
   if (dispatch == job->second.dispatches.end() || dispatch->is_verifying) return;
   if (error != nullptr) return handle_rejection(job, prover_index, std::move(*error));
   dispatch->is_verifying = true;
+  measure_link(job->second, *dispatch, result.duration_ms * 1ms);
   verify_result(prover_index, std::move(result), job->second.extent);
+}
+
+void ProverPool::measure_link(const Job& job, const Dispatch& dispatch, Duration prover_duration) {
+  if (job.size.transaction_count == 0) return;
+  Prover& prover = provers_[dispatch.prover_index];
+  // The wait for earlier witnesses does not count, so the pace is independent of the load.
+  const TimePoint start_time = std::max(dispatch.time, prover.arrival_time);
+  prover.arrival_time = std::max(start_time, context_.get_time() - prover_duration);
+  prover.link_pace.add_sample(prover.arrival_time - start_time,
+                              costs_.estimate_busy_time(job.size.transaction_count, prover.thread_count));
 }
 
 void ProverPool::handle_rejection(JobIterator job, uint32_t prover_index, Error error) {

@@ -4,6 +4,7 @@
 
 #include "availability/peer_table.hpp"
 #include "proof/epoch_verifier.hpp"
+#include "proof/pace_meter.hpp"
 #include "proving/worker_tracker.hpp"
 #include "runtime/step_timer.hpp"
 
@@ -77,10 +78,15 @@ class ProverPool {
     /// The job that its unanswered probe is a copy of, or 0.
     uint64_t probe_job_id = 0;
     Extent probe_extent;
+    /// How long witnesses occupy the link, relative to how long they occupy the threads.
+    PaceMeter link_pace{/*horizon=*/500ms};
+    /// The estimated arrival of the latest witness.
+    TimePoint arrival_time;
   };
   struct Dispatch {
     uint32_t prover_index = 0;
     WorkerTracker::AssignmentId assignment;
+    TimePoint time;
     /// False while the link's send queue is full.
     bool is_sent = false;
     bool is_verifying = false;
@@ -124,6 +130,7 @@ class ProverPool {
   static Extent get_extent(const Checkpoint& begin, const Checkpoint& end);
   static Extent get_extent(const JobInput& input);
   void handle_result(uint32_t prover_index, JobResult result);
+  void measure_link(const Job& job, const Dispatch& dispatch, Duration prover_duration);
   void handle_rejection(JobIterator job, uint32_t prover_index, Error error);
   void verify_result(uint32_t prover_index, JobResult result, const Extent& extent);
   void handle_verified_result(uint32_t prover_index, uint64_t job_id, Result<Proof> proof);

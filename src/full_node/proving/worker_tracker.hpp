@@ -29,7 +29,7 @@ class WorkerTracker {
   WorkerTracker(const Scheduler& scheduler, size_t worker_count) : scheduler_(scheduler), workers_(worker_count) {}
 
   void set_worker_count(size_t worker_count) { workers_.resize(worker_count); }
-  /// Records what the worker reports about its threads.
+  /// Records what the worker reports about its threads, or what its link permits.
   void set_pace(uint32_t worker_index, uint16_t pace_percent);
   /// The timeout starts after `grace_period`, which does not count as the worker's delay.
   AssignmentId add_assignment(uint32_t worker_index, const WorkEstimate& estimate, Duration grace_period = {});
