@@ -102,21 +102,6 @@ TEST_F(LeaseSchedulerTest, RepeatsTheLeaseOfALesseeThatLagsBehindMostProducers) 
   EXPECT_GT(scheduler.get_repeated_transaction_count(), 0);
 }
 
-TEST_F(LeaseSchedulerTest, GivesDistantProducersOnlyWorkThatTheyFinishInTime) {
-  peers.set_status(0, {.view = 1, .prover_thread_count = 16, .base_round_trips_ms = {0, 20, 35, 250}});
-  EXPECT_THAT(schedule_block(48 * 40), ElementsAre(Pair(0, 16), Pair(1, 16), Pair(2, 16)));
-  EXPECT_NEAR(leases[0].segment_size - leases[2].segment_size, 15, 1);
-}
-
-TEST_F(LeaseSchedulerTest, RoundTripOfADistantLesseeDoesNotCountTowardItsTimeout) {
-  peers.set_status(0, {.view = 1, .prover_thread_count = 16, .base_round_trips_ms = {0, 20, 20, 250}});
-  table.add_lease(append_block(400)->block->get_key(), {{0, 400}, 3, 25});
-  run_for(380ms);
-  EXPECT_FALSE(table.get_lessees().is_late(3));
-  run_for(10ms);
-  EXPECT_TRUE(table.get_lessees().is_late(3));
-}
-
 TEST_F(LeaseSchedulerTest, RenewsInheritedLeasesWithoutBlamingTheirLessees) {
   schedule_block(64 * 30);
   run_for(400ms);

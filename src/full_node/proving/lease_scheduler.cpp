@@ -237,7 +237,7 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
                                        status.durable_height + durable_lag_max >= height);
     if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
       candidates.push_back({index, status.prover_thread_count,
-                            lessees.estimate_start_delay(index, lease_duration_) + table_.get_distance(index) +
+                            lessees.estimate_start_delay(index, lease_duration_) +
                                 holder.peers.get_excess_delay(index) + estimate_catch_up_time(index, height)});
       // The lessee may be stalled now. Avoiding it costs no capacity if the block needs only one.
       if (is_small_block(height, status.prover_thread_count))
@@ -285,9 +285,8 @@ std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate_with_cap
 bool LeaseScheduler::has_capacity(const Candidate& candidate) const {
   const uint32_t index = candidate.producer_index;
   return table_.get_leased_count(index) <
-         context_.costs.get_window_size(
-             candidate.thread_count,
-             table_.get_lessees().estimate_delay(index, lease_duration_) + table_.get_distance(index));
+         context_.costs.get_window_size(candidate.thread_count,
+                                        table_.get_lessees().estimate_delay(index, lease_duration_));
 }
 
 }  // namespace proofledger

@@ -23,7 +23,7 @@ class LeaseScheduler {
   struct Candidate {
     uint32_t producer_index = 0;
     uint32_t thread_count = 0;
-    /// Its queue, its distance, and how much longer its leases take than those of the median candidate.
+    /// Its queue, and how much longer its leases take than those of the median candidate.
     Duration delay{};
   };
 

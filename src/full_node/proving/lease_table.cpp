@@ -10,14 +10,14 @@ constexpr size_t record_count_max = 16384;
 void LeaseTable::add_lease(const BlockKey& block, const Lease& lease) {
   const uint32_t index = lease.producer_index;
   const WorkEstimate estimate = estimate_lease(lease);
-  if (lease.is_probe) return lessees_.start_probe(index, block.height, estimate, get_distance(index));
+  if (lease.is_probe) return lessees_.start_probe(index, block.height, estimate);
   if (record_count_ >= record_count_max) return;
   std::vector<Record>& records = records_[block];
   const TimePoint now = context_.holder.get_time();
   // The lessee of a repeat first moves its state tree back, which takes no longer than moving it forward did.
   const auto first = std::ranges::find(records, lease.range, [](const Record& record) { return record.lease.range; });
   const Duration grace_period = first == records.end() ? Duration() : now - first->grant_time;
-  records.push_back({lease, now, lessees_.add_assignment(index, estimate, grace_period + get_distance(index))});
+  records.push_back({lease, now, lessees_.add_assignment(index, estimate, grace_period)});
   leased_counts_[index] += lease.get_weight();
   ++record_count_;
 }
@@ -31,11 +31,6 @@ WorkEstimate LeaseTable::estimate_lease(const Lease& lease) const {
   const uint32_t size = lease.get_weight();
   return context_.costs.estimate_work({size, context_.costs.count_segments(size, lease.segment_size)},
                                       get_thread_count(lease.producer_index));
-}
-
-Duration LeaseTable::get_distance(uint32_t producer_index) const {
-  return std::max(context_.holder.peers.get_base_round_trip(producer_index) - WorkerTracker::overhead_duration,
-                  Duration());
 }
 
 uint32_t LeaseTable::get_thread_count(uint32_t producer_index) const {
@@ -79,7 +74,7 @@ void LeaseTable::start_view() {
   for (auto& [block, records] : records_) {
     for (Record& record : records) {
       const uint32_t index = record.lease.producer_index;
-      record.assignment = lessees_.add_assignment(index, estimate_lease(record.lease), get_distance(index));
+      record.assignment = lessees_.add_assignment(index, estimate_lease(record.lease));
       const Duration remaining_duration =
           context_.costs.estimate_range(record.lease.get_weight(), get_leased_count(index), get_thread_count(index));
       record.expiry_time =

@@ -39,8 +39,6 @@ class LeaseTable {
   /// Returns the weight of the outstanding leases of a producer.
   uint64_t get_leased_count(uint32_t producer_index) const { return leased_counts_[producer_index]; }
   WorkEstimate estimate_lease(const Lease& lease) const;
-  /// Returns what the round trip to a producer adds to each of its leases, beyond the overhead of any lease.
-  Duration get_distance(uint32_t producer_index) const;
   const WorkerTracker& get_lessees() const { return lessees_; }
 
  private:

@@ -6,6 +6,8 @@
 namespace proofledger {
 namespace {
 
+/// Messages and witnesses add about this much to any work.
+constexpr Duration overhead_duration = 20ms;
 constexpr Duration overhead_noise_max = 5ms;
 constexpr Duration timeout_margin = 20ms;
 /// A stall of most workers at once is probably the caller's own, so it extends the timeouts, by at most this much.
@@ -26,7 +28,7 @@ constexpr Duration probe_backoff_max = 30s;
 using Seconds = std::chrono::duration<double>;
 
 Duration scale_duration(Duration duration, double factor) {
-  return std::chrono::duration_cast<Duration>((duration + WorkerTracker::overhead_duration) * factor);
+  return std::chrono::duration_cast<Duration>((duration + overhead_duration) * factor);
 }
 
 /// The pace also lengthens the merges, which the worker's measured delay covers.
@@ -278,11 +280,9 @@ bool WorkerTracker::is_probe_due(uint32_t worker_index, bool has_backlog) const 
          scheduler_.get_time() >= worker.next_probe_time + backoff;
 }
 
-void WorkerTracker::start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate,
-                                Duration grace_period) {
+void WorkerTracker::start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate) {
   Worker& worker = workers_[worker_index];
-  worker.probe = {probe_id, Assignment{scheduler_.get_time() + grace_period,
-                                       apply_pace(estimate, get_pace(worker_index)).duration}};
+  worker.probe = {probe_id, Assignment{scheduler_.get_time(), apply_pace(estimate, get_pace(worker_index)).duration}};
   postpone_probe(worker, estimate.duration);
 }
 

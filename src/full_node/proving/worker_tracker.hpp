@@ -23,9 +23,6 @@ class WorkerTracker {
     uint64_t sequence = 0;
   };
 
-  /// Messages and witnesses add about this much to any work.
-  static constexpr Duration overhead_duration = 20ms;
-
   WorkerTracker(const Scheduler& scheduler, size_t worker_count) : scheduler_(scheduler), workers_(worker_count) {}
 
   void set_worker_count(size_t worker_count) { workers_.resize(worker_count); }
@@ -74,7 +71,7 @@ class WorkerTracker {
   /// its capacity is worth more than the delay of one block, so earlier lateness does not count.
   bool is_probe_due(uint32_t worker_index, bool has_backlog) const;
   /// Replaces the worker's previous probe.
-  void start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate, Duration grace_period = {});
+  void start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate);
   /// Has no effect unless `probe_id` is that of the worker's probe.
   void finish_probe(uint32_t worker_index, uint64_t probe_id);
 
