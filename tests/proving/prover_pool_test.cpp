@@ -214,16 +214,18 @@ TEST_F(ProverPoolTest, SizesJobsByThePaceOfTheirProvers) {
   EXPECT_EQ(jobs.at(0).share, 2 * jobs.at(1).share);
 }
 
-TEST_F(ProverPoolTest, LinkThatIsSlowerThanTheThreadsSetsThePace) {
-  // Each prover's four jobs occupy its threads for 32 ms.
-  for (int wave = 0; wave < 40; ++wave) {
-    submit_jobs(8);
-    run_for(74ms);
-    answer_jobs(0, 100, /*duration_ms=*/10);
-    answer_jobs(4, 100, /*duration_ms=*/60);
-  }
-  EXPECT_EQ(pool.get_repeated_job_count(), 0U);
-  EXPECT_GT(pool.compute_pace_percent(), 120);
+TEST_F(ProverPoolTest, SlowLinkSetsThePaceButASingleStallDoesNot) {
+  pool.handle_disconnect(4);
+  // The job occupies the four threads of prover 0 for 8 ms.
+  const auto run_job = [&](Duration link_time) {
+    submit_jobs(1);
+    run_for(link_time + job_cost);
+    ASSERT_EQ(answer_jobs(0, 100, job_cost / 1ms), 1);
+  };
+  for (const Duration link_time : {2ms, 2ms, 60ms, 2ms, 2ms}) run_job(link_time);
+  EXPECT_EQ(pool.compute_pace_percent(), 100);
+  for (int count = 0; count < 100; ++count) run_job(16ms);
+  EXPECT_NEAR(pool.compute_pace_percent(), 200, 10);
 }
 
 TEST_F(ProverPoolTest, BoundsAReportedPaceByTheMedian) {

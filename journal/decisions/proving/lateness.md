@@ -2,6 +2,8 @@
 
 > Later: A silent lessee is now [suspected before its timeout](../faults/domain-failover.md). [Earlier signs of a slow worker](small-delays.md) refine the rule.
 
+> Later: Work is now [sized by pace](pace.md).
+
 2027-01-08. It replaces the mechanisms of [slow lessees](slow-lessees.md) and steps 3 to 6 of [segment size](segment-size.md).
 
 ## Problem

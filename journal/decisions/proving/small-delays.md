@@ -1,5 +1,7 @@
 # Earlier signs of a slow worker
 
+> Later: [Pace and a slowly averaged delay](pace.md) replaced the second average.
+
 2027-01-09.
 
 ## Problem

@@ -364,8 +364,13 @@ void ProverPool::measure_link(const Job& job, const Dispatch& dispatch, Duration
   // The wait for earlier witnesses does not count, so the pace is independent of the load.
   const TimePoint start_time = std::max(dispatch.time, prover.arrival_time);
   prover.arrival_time = std::max(start_time, context_.get_time() - prover_duration);
-  prover.link_pace.add_sample(prover.arrival_time - start_time,
-                              costs_.estimate_busy_time(job.size.transaction_count, prover.thread_count));
+  const Duration cost = std::max(costs_.estimate_busy_time(job.size.transaction_count, prover.thread_count), 1us);
+  std::shift_right(prover.link_ratios.begin(), prover.link_ratios.end(), 1);
+  prover.link_ratios.front() = std::chrono::duration<double>(prover.arrival_time - start_time) / cost;
+  // A slow link delays every witness, and a stall of either host only some, which the median ignores.
+  auto ratios = prover.link_ratios;
+  std::ranges::sort(ratios);
+  prover.link_pace.add_sample(std::chrono::round<Duration>(cost * ratios[ratios.size() / 2]), cost);
 }
 
 void ProverPool::handle_rejection(JobIterator job, uint32_t prover_index, Error error) {

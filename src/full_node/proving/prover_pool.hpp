@@ -80,6 +80,8 @@ class ProverPool {
     Extent probe_extent;
     /// How long witnesses occupy the link, relative to how long they occupy the threads.
     PaceMeter link_pace{/*horizon=*/500ms};
+    /// That ratio for the latest witnesses, newest first.
+    std::array<double, 3> link_ratios{};
     /// The estimated arrival of the latest witness.
     TimePoint arrival_time;
   };
