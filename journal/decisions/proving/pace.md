@@ -81,3 +81,9 @@ missed the test's limit of 3,800 in the drain by 6. Seed 1 did so before a rebas
 - A stalling producer could lend its provers. Producers that never stall gave 200/254 against 221/297 in an early version at S = 0.5, which bounds the gain.
 - At 600,000/s and 20 µs of proving, real hosts spent 28 ms on the sequential split of a job and 30 ms on its transfer, against 15 for a segment. Only smaller witnesses, or a job that is split while it arrives, shorten that.
 - A block still waits for its slowest thread. Repeating a segment of 30 ms cannot beat a stall of at most 30 ms.
+
+## A lessee that delivers is not silent
+
+With these changes and the faster failover, `BacklogKeepsAllProversBusyWhenTheLeaderDies` repeated 11 core-seconds, against its limit of 10. No lease was late. Near the
+end of the load the leader dropped the leases of the three producers of its own site as silent, because the peer table sees only ordering messages.
+The result of a lease now ends that silence.

@@ -23,7 +23,10 @@ void LeaseTable::add_lease(const BlockKey& block, const Lease& lease) {
 }
 
 void LeaseTable::handle_announcement(uint32_t producer_index, Height height, uint16_t pace_percent) {
-  if (pace_percent != 0) lessees_.set_pace(producer_index, pace_percent);
+  if (pace_percent != 0) {
+    lessees_.set_pace(producer_index, pace_percent);
+    result_times_[producer_index] = context_.holder.get_time();
+  }
   lessees_.finish_probe(producer_index, height);
 }
 
@@ -90,9 +93,10 @@ bool LeaseTable::retire_if_ended(const BlockKey& key, const Record& record) {
       block != nullptr && context_.proofs.is_range_proven(*block->ordered->block, record.lease.range);
   const bool is_dropped = block == nullptr && key.height <= context_.pipeline.get_executed_height();
   const PeerTable& peers = context_.holder.peers;
-  // A short silence does not justify repeating a long lease.
-  const bool is_silent = !peers.is_responsive(producer_index) &&
-                         peers.get_silence(producer_index) >= estimate_lease(record.lease).duration;
+  // A short silence does not justify repeating a long lease. The peer table does not see the results of leases.
+  const Duration silence =
+      std::min(peers.get_silence(producer_index), context_.holder.get_time() - result_times_[producer_index]);
+  const bool is_silent = !peers.is_responsive(producer_index) && silence >= estimate_lease(record.lease).duration;
   const bool is_abandoned = is_silent || !peers.is_live(producer_index) || context_.proofs.is_banned(producer_index) ||
                             context_.holder.get_time() >= record.expiry_time;
   if (!is_proven && !is_dropped && !is_abandoned) return false;

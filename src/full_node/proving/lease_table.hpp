@@ -51,6 +51,8 @@ class LeaseTable {
   std::map<BlockKey, std::vector<Record>> records_;
   size_t record_count_ = 0;
   std::vector<uint64_t> leased_counts_;
+  /// When each producer last announced the result of a lease.
+  std::array<TimePoint, producer_count_max> result_times_{};
 };
 
 }  // namespace proofledger
