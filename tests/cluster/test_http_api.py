@@ -11,7 +11,8 @@ from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_response
 from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, ClusterTestCase, wait_until
 
 # This cluster prunes nothing. test_retention.py requests a pruned header.
-UNREACHABLE_RESPONSES = {("getBlock", "410")}
+# It has no next release either. test_upgrade_faults.py gets those responses of startStandby.
+UNREACHABLE_RESPONSES = {("getBlock", "410"), *(("startStandby", code) for code in ("200", "400", "403", "409"))}
 
 
 def format_time(time_ms):
@@ -285,7 +286,8 @@ class HttpApiTest(ClusterTestCase):
 
     def check_node_endpoints(self):
         self.call("getDiagnosis")
-        for name in ("getHealth", "getServingState", "getReadiness", "getMetrics", "listAbsentMembers", "getHandovers"):
+        for name in ("getHealth", "getServingState", "getReadiness", "getMetrics", "listAbsentMembers", "getHandovers",
+                     "listMembers", "getValidatorMetrics"):
             self.call(name)
         wait_until("all stake is online",
                    lambda: (status := self.call("getStatus"))["stake_online"] == status["stake_total"])

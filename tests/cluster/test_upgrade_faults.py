@@ -1,10 +1,10 @@
 """Activations that come too early or are withdrawn, and releases that do not start."""
 
-import json
 import shutil
 import signal
 
-from harness import BIN_DIRECTORY, send_http_request, wait_until
+from api_client import call_operation
+from harness import BIN_DIRECTORY, wait_until
 from upgrade_case import NEXT_RELEASE, RELEASE, VERSION, UpgradeTestCase
 
 
@@ -13,8 +13,8 @@ class UpgradeFaultTest(UpgradeTestCase):
         return self.cluster.run_command("membership", "sign", path, key_file=self.cluster.directory / "governance.key",
                                         **options)
 
-    def request_standby(self, name, change):
-        return send_http_request(self.cluster.get_node(name)["url"] + "/v1/standby", json.dumps(change))
+    def request_standby(self, name, change, is_valid=True):
+        return call_operation(self.cluster.get_node(name)["url"], "startStandby", change, is_valid)
 
     def create_crashing_programs(self):
         """Returns programs that pass their check, and then exit."""
@@ -44,7 +44,7 @@ class UpgradeFaultTest(UpgradeTestCase):
         self.assert_error(self.sign_change(path, expected_exit_code=1), "upgrade_unready", "71.4% of the stake")
         status, problem = self.request_standby("producer-0", self.read_change(path))
         self.assertEqual((status, problem["code"]), (403, "governance_unauthorized"))
-        self.assertEqual(self.request_standby("producer-0", {})[0], 400)
+        self.assertEqual(self.request_standby("producer-0", {}, is_valid=False)[0], 400)
         self.sign_change(path, accept="upgrade_unready")
         self.assert_error(self.submit_change(path, expected_exit_code=1), "upgrade_unready")
 
@@ -52,6 +52,7 @@ class UpgradeFaultTest(UpgradeTestCase):
         wait_until("the standby is ready", lambda: self.request_standby("producer-0", change)[1]["ready"])
         self.apply_change(withdraw=True)
         wait_until("the standby has stopped", lambda: self.find_status("producer-0")["has_standby"] == 0)
+        self.assertEqual(self.request_standby("producer-0", change)[0], 409)
         self.assert_error(self.submit_change(path, expected_exit_code=1, accept="upgrade_unready"), "change_outdated")
         self.assert_payment_applies(cluster)
         self.assertEqual({self.find_status(name)["version"] for name in self.list_names(None)}, {VERSION})
