@@ -31,7 +31,7 @@ SMALL_REQUESTS = {
     "status": encode_query(0),
     "look-up": encode_query(1, struct.pack("<IQ", 1, 1 << 40)),
     "epoch status": encode_frame(MEMBERSHIP_FRAME, struct.pack("<BQ", 0, 0)),
-    "survey of another epoch": encode_frame(MEMBERSHIP_FRAME, struct.pack("<BBQ136x", 2, 0, 99)),
+    "survey of another epoch": encode_frame(MEMBERSHIP_FRAME, struct.pack("<BBQ137x", 2, 0, 99)),
 }
 LARGE_REQUESTS = {
     "accounts": encode_query(2, encode_list(struct.pack("<I", 1), 16384)),
