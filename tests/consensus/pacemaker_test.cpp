@@ -50,7 +50,7 @@ std::vector<uint32_t> list_failing_leaders(const std::function<void(Pacemaker&, 
   std::vector<uint32_t> leader_indexes;
   View view = 1;
   while (std::set(leader_indexes.begin(), leader_indexes.end()).size() < producer_count &&
-         leader_indexes.size() < 3 * producer_count) {
+         leader_indexes.size() < size_t{3} * producer_count) {
     pacemaker.raise_view(view, {});
     leader_indexes.push_back(context.chain.get_leader(view));
     simulator.run_for(200ms);

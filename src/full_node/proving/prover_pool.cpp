@@ -39,7 +39,11 @@ std::vector<JobPlan> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segm
       std::clamp<size_t>(job_input_size_max / witness_size_per_transaction / segment_size, 1, job_segment_count_max));
   const Duration segment_duration = costs_.estimate_segment(segment_size);
   std::vector<JobPlan> wave;
+  // The estimates read the clock, and a key that changes during a sort makes its behavior undefined.
+  std::vector<std::chrono::duration<double>> finish_delays(provers_.size());
   for (const uint32_t index : list_preferred_provers()) {
+    finish_delays[index] =
+        tracker_.estimate_start_delay(index, segment_duration) + (segment_duration * tracker_.get_pace(index));
     for (uint32_t count = costs_.count_slots(provers_[index].thread_count); count > 0;
          count -= wave.back().segment_count) {
       wave.push_back({.segment_count = std::min(count, job_size_max), .prover_index = index});
@@ -47,8 +51,7 @@ std::vector<JobPlan> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segm
   }
   // The largest job is dispatched first, and so gets the prover that has enough threads for it.
   std::ranges::stable_sort(wave, {}, [&](const JobPlan& job) {
-    return std::pair(-int64_t{job.segment_count}, tracker_.estimate_start_delay(*job.prover_index, segment_duration) +
-                                                      (segment_duration * tracker_.get_pace(*job.prover_index)));
+    return std::pair(-int64_t{job.segment_count}, finish_delays[job.prover_index.value()]);
   });
   if (wave.empty()) wave.push_back({.segment_count = 1});
   std::vector<JobPlan> jobs;
