@@ -32,10 +32,12 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sdk-idempotency-store](decisions/clients/sdk-idempotency-store.md): Binding a caller's key to a nonce, and fencing other stores
 - [sdk-stateless-wallet](decisions/clients/sdk-stateless-wallet.md): The SDK's wallet keeps no state
 - [sdk-verification](decisions/clients/sdk-verification.md): The cost of verifying receipts in JavaScript
+- [stale-reads](decisions/clients/stale-reads.md): Stale reads
 - [token-distribution](decisions/clients/token-distribution.md): Distributing tokens, and the wallets of a registrar
 
 ## decisions/consensus
 
+- [central-leader](decisions/consensus/central-leader.md): Preferring a central leader
 - [consensus](decisions/consensus/consensus.md): Two vote rounds, a stable leader, and how a restarted validator rejoins
 - [custody-generations](decisions/consensus/custody-generations.md): Custody certificates name the generation
 - [generations](decisions/consensus/generations.md): Generations: the interval between a lossy recovery and its declaration
@@ -44,6 +46,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [lost-addresses](decisions/consensus/lost-addresses.md): Lost addresses: retire kept wallets, and suspend openings
 - [model-checking](decisions/consensus/model-checking.md): Keeping the search exhaustive, and the two faults that it found
 - [overlap](decisions/consensus/overlap.md): Running the first vote round while the block is proven
+- [replica-import](decisions/consensus/replica-import.md): Importing the final blocks of a replica
 - [restored-records](decisions/consensus/restored-records.md): Detecting a voting record that came from a copy
 - [timeout-backoff](decisions/consensus/timeout-backoff.md): One back-off for all timeouts that end a view
 - [validator-cost](decisions/consensus/validator-cost.md): The CPU time and the single sync of a vote
@@ -54,28 +57,37 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [degraded-producers](decisions/faults/degraded-producers.md): Judging slow producers against their peers
 - [domain-failover](decisions/faults/domain-failover.md): Losing a whole failure domain at peak load
 - [environment-faults](decisions/faults/environment-faults.md): Name servers, descriptors, full disks and HTTP memory
+- [failover-at-peak](decisions/faults/failover-at-peak.md): Failover at peak
 - [failures](decisions/faults/failures.md): Slow proving, withheld data and faulty relays at full size
 - [faulty-member](decisions/faults/faulty-member.md): What one member can fill or replay
 - [leader-faults](decisions/faults/leader-faults.md): Replacing a leader within a second
+- [link-estimates](decisions/faults/link-estimates.md): Telling distance from delay
+- [lost-sites](decisions/faults/lost-sites.md): Two lost sites of four
 
 ## decisions/ledger
 
+- [batch-verification](decisions/ledger/batch-verification.md): Batch verification under the cofactorless rule
 - [curve-backends](decisions/ledger/curve-backends.md): One Ed25519 implementation for three instruction sets
 - [genesis-keys](decisions/ledger/genesis-keys.md): Deriving 40 million development keys
 - [nonce-tree](decisions/ledger/nonce-tree.md): A trie of bitmap pages, without the limit of 1,024 gaps
 - [nonces](decisions/ledger/nonces.md): Single-use nonces in any order
 - [proof-serving](decisions/ledger/proof-serving.md): Serving balances with proofs
+- [reservations](decisions/ledger/reservations.md): Reservations
 - [rules-version-2](decisions/ledger/rules-version-2.md): Versioned rules, salted accounts and key validity
 - [rules-version-3](decisions/ledger/rules-version-3.md): Execution rules, version 3
+- [shared-keys](decisions/ledger/shared-keys.md): Sharing the keys, and loading the state in parallel
 - [signatures](decisions/ledger/signatures.md): Ed25519 with AVX-512
 - [state-tree](decisions/ledger/state-tree.md): The state tree, rollback and finalized reads
+- [status-serving](decisions/ledger/status-serving.md): Serving the statuses of single payments
 - [transaction-kinds](decisions/ledger/transaction-kinds.md): Atomic transfers, supply and freezing
 
 ## decisions/membership
 
+- [attrition](decisions/membership/attrition.md): Seeing and replacing absent validators
 - [handover](decisions/membership/handover.md): Consensus at an epoch boundary
 - [joining](decisions/membership/joining.md): Joining, the genesis ceremony and the governance commands
 - [membership-change](decisions/membership/membership-change.md): Deltas of slots, and the rules that guard them
+- [upgrades](decisions/membership/upgrades.md): Switching releases without a stop
 
 ## decisions/network
 
@@ -96,9 +108,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## decisions/ordering
 
 - [admission-credits](decisions/ordering/admission-credits.md): Admission: credits from each stage's queue time
+- [admission-jitter](decisions/ordering/admission-jitter.md): Admission: jitter is not a queue
 - [admission-pacing](decisions/ordering/admission-pacing.md): Overload: pace the lanes
 - [admission](decisions/ordering/admission.md): Overload: a measured window, and light senders first
 - [availability](decisions/ordering/availability.md): Lanes, and one custody certificate for each block
+- [batch-relays](decisions/ordering/batch-relays.md): One copy of a batch for each site
 - [block-time](decisions/ordering/block-time.md): Dating blocks despite wrong clocks
 - [current-answers](decisions/ordering/current-answers.md): Reads that are never stale, and refusals that are permanent
 - [custody](decisions/ordering/custody.md): Which attestations count, three real copies, and removing holders
@@ -110,6 +124,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## decisions/proving
 
 - [lateness](decisions/proving/lateness.md): One rule for late provers and lessees
+- [pace](decisions/proving/pace.md): Shares that follow each prover's pace
 - [parallel-proofs](decisions/proving/parallel-proofs.md): Several threads on one proof
 - [proof-scheduling](decisions/proving/proof-scheduling.md): Leases of contiguous ranges
 - [proof-soundness](decisions/proving/proof-soundness.md): A stand-in that fails where a real proof system would
@@ -129,9 +144,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [id-store-speed](decisions/storage/id-store-speed.md): Making keys cheap without changing the commitment
 - [id-store](decisions/storage/id-store.md): The id store: a trie with buffered pages
 - [index-pages](decisions/storage/index-pages.md): The index at a million transfers a second
+- [object-storage](decisions/storage/object-storage.md): History in object storage
 - [outcome-index-ids](decisions/storage/outcome-index-ids.md): Attempts in the outcome index
 - [outcome-index](decisions/storage/outcome-index.md): Finding the block of a nonce
 - [recovery](decisions/storage/recovery.md): Snapshot sync, backfill and header repair
+- [restart-cost](decisions/storage/restart-cost.md): What a start must read before it is ready
 - [retention](decisions/storage/retention.md): Pruning, custody checks, snapshots and backups
 - [sharding](decisions/storage/sharding.md): Nine copies of old blocks instead of sixteen
 
@@ -157,13 +174,17 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [exactly-once-acceptance](measurements/exactly-once-acceptance.md): Paying each key once through kills, an erased disk and a restore
 - [final-failure-runs](measurements/final-failure-runs.md): The three failures at full size, with version 0.2.1
 - [finality-gap](measurements/finality-gap.md): A gap that `bench` under-reported, and the corrected figures
+- [four-sites](measurements/four-sites.md): The reference deployment with aggregators and admission credits
 - [full-size-runs](measurements/full-size-runs.md): The overlapped protocol at full size, and its misses
+- [one-machine-ceiling](measurements/one-machine-ceiling.md): The ceiling of one machine
 - [one-machine](measurements/one-machine.md): Throughput on 32 cores, and other ledgers
+- [payday](measurements/payday.md): Payday for 50,000 apps
 - [reference-deployment](measurements/reference-deployment.md): The first runs with 4,000 validators
 - [seed-ranges](measurements/seed-ranges.md): What large ranges of random seeds found
 
 ## reviews
 
+- [apps-and-repaired-tests](reviews/apps-and-repaired-tests.md): Check of replicas, subscriptions and tokens, and review of the repaired tests
 - [changed-tests-review](reviews/changed-tests-review.md): A review of the tests that changed after version 0.2.0
 - [curve-and-test-review](reviews/curve-and-test-review.md): A review of the curve code and of replaced tests
 - [custody-generations-and-lock-claims](reviews/custody-generations-and-lock-claims.md): Review of custody generations and lock claims
@@ -174,6 +195,8 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [idempotency-keys-review](reviews/idempotency-keys-review.md): Review of the tests and limits that changed with idempotency keys
 - [import-and-draft-limits](reviews/import-and-draft-limits.md): Review of the limits on imports and old drafts
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
+- [kept-payments-and-replica-import](reviews/kept-payments-and-replica-import.md): Review of the rule for kept payments, and of the tests that changed with it
+- [reservations-halts-and-upgrades](reviews/reservations-halts-and-upgrades.md): Check of reservations, reads during a halt, object storage and upgrades
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
 - [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
@@ -330,6 +353,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [unsigned-draft-counts-as-survey](bugs/consensus/unsigned-draft-counts-as-survey.md): After an unsigned recovery draft, a producer that misses a restore keeps its submissions
 - [upgrade-with-unproven-lock](bugs/consensus/upgrade-with-unproven-lock.md): Open: an upgrade from 0.2.0 halts on a locked removal, or a locked block with few copies
 - [validator-header-gap](bugs/consensus/validator-header-gap.md): A validator that keeps all headers had a permanent gap
+- [validator-on-lost-chain](bugs/consensus/validator-on-lost-chain.md): An empty validator aborts on a lost chain
 - [validators-in-higher-view](bugs/consensus/validators-in-higher-view.md): Validators stayed in a higher view and stopped voting
 - [view-known-only-to-validators](bugs/consensus/view-known-only-to-validators.md): Sixteen producers took 66 s to reach the validators' view
 - [views-without-release-quorum](bugs/consensus/views-without-release-quorum.md): Views without a release quorum lifted the removal guard
@@ -756,6 +780,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [masked-mutations](bugs/testing/masked-mutations.md): Three safety rules had no test that failed without them
 - [merged-report-finality-gap](bugs/testing/merged-report-finality-gap.md): A merged report understated the finality gap
 - [simulator-exemptions-removed](bugs/testing/simulator-exemptions-removed.md): Exemptions in the simulator hid bugs
+- [sort-key-reads-the-clock](bugs/testing/sort-key-reads-the-clock.md): A sort key that read the clock crashed the leader
 - [stopped-test-cluster-loses-ports](bugs/testing/stopped-test-cluster-loses-ports.md): A test's stopped cluster could lose its ports
 - [twin-inherits-skipped-headers](bugs/testing/twin-inherits-skipped-headers.md): The simulator's checker blamed a twin for headers that its original had skipped
 - [upgrade-check-failed-once](bugs/testing/upgrade-check-failed-once.md): The upgrade check from 0.1.0 failed once
