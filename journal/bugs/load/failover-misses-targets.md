@@ -1,5 +1,7 @@
 # Two faulty leaders, or a withholding domain, miss the failover targets
 
+> Later: After [faster failover](../../decisions/faults/failover-at-peak.md), these cases pass as `Hardest/DegradationTest` with one seed. The search over 20 seeds has not been repeated.
+
 **Found by** the simulator's degradation tests.
 
 **Symptom.** The targets are a gap of 1 s between receipts, and 2 s for every transfer. A slow leader with a slow successor caused a gap of 1,354 ms.

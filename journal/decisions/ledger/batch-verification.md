@@ -21,7 +21,7 @@ The curve's group is Z/8 × Z/L. In Montgomery form, a point is even exactly if 
 nowhere else. It is a Tate pairing with a point `Q` of order 4, whose values are fourth roots of unity and so lie in the field. Miller's function is the square of the tangent at `Q`,
 divided by the vertical through `2 Q = (A + 2, 0)`. The tangents have the slopes ±2 ± √(A + 2). I selected the right pair by comparing all with a multiplication by `L`, on 120 random points.
 
-A signature that fails either check is verified by itself, as before. So a wrong constant could only have cost time, which it did: my first slope
+A signature that fails either check is verified by itself, as before. I concluded that a wrong constant could only cost time, which a review refuted: it could also accept an invalid signature. One did cost time: my first slope
 failed half of all valid signatures. `OneSumConfirmsAllRightClaims` now tests that.
 
 A key with 64 signatures in one list gets a table with digits of 8 bits, and the last 16 of those are kept. Building one costs less than verifying its 64 signatures singly, so churn gains an attacker nothing.
