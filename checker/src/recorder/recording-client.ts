@@ -297,7 +297,8 @@ export class RecordingClient {
     for (const key of listUseKeys(receipt.transaction, receipt.proof.records[0]?.outcome ?? "applied")) {
       if (this.receipts.has(key)) continue;
       this.receipts.set(key, { ...receipt, timeMs: getTimeMs() });
-      this.latestReceipt = receipt;
+      // The poller resubmits this transaction, and an expiry that the leader has signed has no signing event.
+      if (receipt.transaction.operation.kind !== "expire_reservation") this.latestReceipt = receipt;
     }
     return response;
   }
