@@ -155,9 +155,12 @@ def combine_samples(samples: list[JsonObject]) -> JsonObject:
         },
         "proving_step_ms": summarize_proving_steps(producers + nodes_by_role.get("prover", [])),
         "roles": {role: summarize_role(nodes) for role, nodes in nodes_by_role.items()},
-        "host_cpu_percent": {
-            kind: summarize_values([host["cpu_percent"] for host in hosts])
-            for kind, hosts in group_by(samples, "kind").items()
+        **{
+            f"host_{name}": {
+                kind: summarize_values([host[name] for host in hosts])
+                for kind, hosts in group_by(samples, "kind").items()
+            }
+            for name in ("cpu_percent", "steal_percent")
         },
         "cpu_us_per_transfer": {
             role: round(1e6 * sum_counter(nodes, "cpu_seconds") / finalized_count, 1)

@@ -700,6 +700,31 @@ paths:
             application/json:
               schema: {type: object, additionalProperties: {type: integer}}
 
+  /v1/trace:
+    get:
+      tags: [node]
+      security: []
+      operationId: readTrace
+      summary: Read the node's timing events, and have it record them for another 10 s
+      parameters:
+        - {name: first_index, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: Up to 512 events, for the scripts in `bench/`. Their names and fields may change in any release.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time_us, first_index, events]
+                properties:
+                  time_us: {type: integer}
+                  first_index: {type: integer}
+                  events: {type: array, items: {type: array}}
+        "400":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `index_invalid`.
+
   /v1/members:
     get:
       tags: [node]

@@ -38,7 +38,7 @@ class ShardedBenchmarkTest(ClusterTestCase):
                  for index, load_file in enumerate(load_files)]
         sample_file = self.get_path("sample.json")
         run_script("sample_host.py", "--cluster", cluster.directory, "--start-at", start_at, "--seconds", 15,
-                   "--output", sample_file)
+                   "--output", sample_file, "--trace")
         for load in loads:
             load.wait_for_json()
 
@@ -50,6 +50,12 @@ class ShardedBenchmarkTest(ClusterTestCase):
         self.assertEqual(len(report["stage_ms"]["followers"]), 8)
         for step in ("first_witness", "witness_job", "prover_segment", "lease", "lease_round_trip"):
             self.assertGreater(report["proving_step_ms"][step]["count"], 0)
+        rows = [line.split(" | ") for line in run_script("report_phases.py", sample_file).splitlines()]
+        last_medians = {row[0]: float(row[4].split("/")[0]) for row in rows if len(row) > 4 and "/" in row[4]}
+        self.assertLessEqual({"| Synced", "| Witnesses sent", "| Vote sent", "| Quorum reached"}, set(last_medians))
+        times = [last_medians[f"| {title}"] for title in ("Batches received", "Block proven", "Released")]
+        self.assertEqual(times, sorted(times))
+        self.assertGreater(last_medians["| Segments proven"], 0)
         self.assertGreaterEqual(self.assert_audit_passes(cluster)["transaction_count"], 2000)
 
         for files in (load_files[:1], load_files[:1] * 2):

@@ -148,6 +148,10 @@ TEST_F(DaemonTest, ServesEndpointsUntilSigterm) {
                                                             {"awaits_release", 0},
                                                             {"votes_total", 9},
                                                             {"leader", "producer-2"}}));
+  EXPECT_EQ(get_response("/v1/trace?first_index=-1").status, 400);
+  EXPECT_EQ(get_response("/v1/trace").status, 200);
+  EXPECT_EQ(get_response("/v1/blocks/1").status, 200);
+  EXPECT_TRUE(wait_until([&] { return get_response("/v1/trace").body.find("http-read") != std::string::npos; }));
   EXPECT_THAT(get_response("/metrics").body,
               AllOf(HasSubstr("# TYPE proofledger_finalized_height gauge\nproofledger_finalized_height 2"),
                     HasSubstr("# TYPE proofledger_votes_total counter\nproofledger_votes_total 9"),

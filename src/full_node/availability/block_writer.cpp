@@ -1,5 +1,7 @@
 #include "availability/block_writer.hpp"
 
+#include "runtime/event_trace.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr size_t repaired_transaction_count_target = 16384;
 }  // namespace
 
 void BlockWriter::store_block(OrderedBlockPtr block) {
+  record_trace_event("batches_received", block->block->descriptor.height);
   fork_meter_.record_stored(*block);
   tree_.add_data(block);
   waiting_blocks_.push_back(std::move(block));
@@ -39,7 +42,10 @@ void BlockWriter::write_waiting_blocks() {
         return blocks;
       },
       [this, callbacks = std::move(callbacks)](const std::vector<OrderedBlockPtr>& blocks) {
-        for (const OrderedBlockPtr& block : blocks) tree_.mark_durable(block->block->get_key());
+        for (const OrderedBlockPtr& block : blocks) {
+          record_trace_event("block_synced", block->block->descriptor.height);
+          tree_.mark_durable(block->block->get_key());
+        }
         for (const Callback& on_durable : callbacks) on_durable();
         context_.request_update();
         write_waiting_blocks();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "runtime/event_trace.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -217,6 +219,7 @@ bool LeaderRole::append_block(const BatchPtr& only_batch) {
       only_batch ? std::vector{only_batch}
                  : context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())));
   ++block_count_;
+  record_trace_event("block_created", block->block->descriptor.height, block->block->transactions.size());
   context_.holder.peers.broadcast(Channel::ordering,
                                   encode_shared<OrderingMessage>(BlockOrder{view_.view, block->get_manifest()}));
   const BlockKey key = block->block->get_key();

@@ -1,5 +1,7 @@
 #include "producer/producer_node.hpp"
 
+#include "runtime/event_trace.hpp"
+
 namespace proofledger {
 
 void ProducerNode::on_epoch_started(std::shared_ptr<const ChainContext> chain) {
@@ -35,6 +37,7 @@ void ProducerNode::on_block_certified(const Vote& vote) {
 }
 
 void ProducerNode::on_proposal_sent(const Vote& vote) {
+  record_trace_event("commit_proposed", vote.justify_tip.height);
   proving_.get_extensions().add_order_height(vote.tip.height);
   if (!std::exchange(proposed_height_, vote.justify_tip.height)) request_update();
 }
@@ -102,6 +105,7 @@ FinalBlockImporter::Host ProducerNode::make_import_host() {
 }
 
 void ProducerNode::on_finalized(const FinalityProof& proof) {
+  record_trace_event("finality_received", proof.certificate.vote.justify_tip.height);
   replica_.get_final_headers().handle_finalized(proof);
   holder_.get_releases().handle_finalized(proof);
   request_update();

@@ -1,5 +1,7 @@
 #include "producer/sequencer.hpp"
 
+#include "runtime/event_trace.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -326,6 +328,7 @@ Status Sequencer::handle_block_order(uint32_t sender_index, BlockOrder order) {
     return {};
   }
   if (order.view != view_->view || sender_index != view_->leader) return {};
+  record_trace_event("manifest_received", order.manifest.descriptor.height);
   tree_.add_manifest(std::move(order.manifest));
   holder_context_.request_update();
   return {};

@@ -1,5 +1,7 @@
 #include "producer/stage_timer.hpp"
 
+#include "runtime/event_trace.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -61,6 +63,7 @@ void StageTimer::record_finalized(Height height) {
   record_heights({height, height, height});
   for (; !blocks_.empty() && blocks_.front().height <= height; blocks_.pop_front()) {
     const BlockTimes& block = blocks_.front();
+    record_trace_event("block_released", block.height);
     custody_.add_samples(*block.available - block.executed, block.transaction_count);
     proving_.add_samples(*block.proven - block.executed, block.transaction_count);
     // The first vote round overlaps proving, so only its remainder counts, and the stages add up to the latency.

@@ -7,6 +7,7 @@
 #include "proof/pace_meter.hpp"
 #include "prover/proof_system.hpp"
 #include "prover/step_queue.hpp"
+#include "runtime/event_trace.hpp"
 #include "runtime/step_timer.hpp"
 
 namespace proofledger {
@@ -147,6 +148,8 @@ class Prover final : public Node {
       return_job(producer_index, job_id, "the prover is stopping");
       return {};
     }
+    if (const auto* witness = std::get_if<SegmentWitness>(&job.input))
+      record_trace_event("witness_received", witness->descriptor.height, witness->transactions.size());
     std::vector<uint32_t> segment_sizes = plan_segments(job);
     queues_[producer_index].steps.add_job(std::move(job), encoded_size, runtime_.scheduler.get_time(),
                                           std::move(segment_sizes));
@@ -274,6 +277,7 @@ class Prover final : public Node {
 
   void count_step(const Step& step) {
     if (step.kind == StepKind::segment) {
+      record_trace_event("segment_proven", std::get<SegmentWitness>(step.input).descriptor.height);
       ++counters_["proven_segments_total"];
       counters_["proven_transfers_total"] += std::get<SegmentWitness>(step.input).transactions.size();
     } else if (step.kind == StepKind::merge) {

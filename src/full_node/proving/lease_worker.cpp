@@ -1,5 +1,7 @@
 #include "proving/lease_worker.hpp"
 
+#include "runtime/event_trace.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -62,6 +64,7 @@ void LeaseWorker::start_task(const TaskKey& key, Task& task) {
   task.id = context_.provers.create_task();
   task.start_time = context_.holder.get_time();
   context_.record_step("lease_wait", task.grant_time);
+  record_trace_event("lease_started", key.block.height, key.range.get_size());
   const uint32_t segment_count = std::min(
       key.range.get_size(),
       context_.costs.count_segments(context_.get_range_weight(key.block.height, key.range), task.segment_size));
@@ -124,6 +127,7 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
 
 void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
   context_.record_step("lease", tasks_.at(key).grant_time);
+  record_trace_event("lease_proven", key.block.height);
   tasks_.erase(key);
   context_.holder.request_update();
   if (proof) {

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "proving/load_balance.hpp"
+#include "runtime/event_trace.hpp"
 
 namespace proofledger {
 namespace {
@@ -243,6 +244,7 @@ void ProverPool::add_dispatch(Job& job, uint32_t prover_index) {
   } else {
     ++repeated_job_count_;
   }
+  if (job.size.transaction_count > 0) record_trace_event("witness_sent", job.extent.front().first + 1, prover_index);
   Prover& prover = provers_[prover_index];
   // The grace period doubles the interval between the repeats of one job.
   job.dispatches.push_back({prover_index,
@@ -422,6 +424,8 @@ void ProverPool::handle_verified_result(uint32_t prover_index, uint64_t job_id, 
 void ProverPool::finish_job(JobIterator job, Result<Proof> result) {
   timer_.record_step(job->second.size.transaction_count > 0 ? "witness_job" : "merge_job",
                      job->second.first_dispatch_time);
+  if (job->second.size.transaction_count > 0)
+    record_trace_event("result_verified", job->second.extent.front().first + 1);
   const ProofCallback on_done = std::move(job->second.on_done);
   remove_job(job);
   on_done(std::move(result));

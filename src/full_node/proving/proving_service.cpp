@@ -1,5 +1,7 @@
 #include "proving/proving_service.hpp"
 
+#include "runtime/event_trace.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -93,6 +95,7 @@ void ProvingService::update_proven_height() {
     const BlockHeader* parent = pipeline.find_header(proven_height_);
     if (parent == nullptr || proofs_.confirm_block_proof(context_.get_block(proven_height_ + 1), *parent) == nullptr)
       break;
+    record_trace_event("block_proven", proven_height_ + 1);
   }
   if (proven_height_ != previous_height || !context_.is_provable(proven_height_ + 1) ||
       provers_.count_connected_threads() == 0) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "overlay/vote_sum.hpp"
+#include "runtime/event_trace.hpp"
 
 namespace proofledger {
 namespace {
@@ -102,6 +103,7 @@ void VoteSummer::flush_when_due(const std::shared_ptr<Ballot>& ballot) {
       [&chain = context_.chain, votes = std::exchange(ballot->queued_votes, {})] { return verify_votes(chain, votes); },
       [this, ballot](VerifiedVotes result) {
         for (VoteSum& sum : result.sums) {
+          record_trace_event("votes_aggregated", get_trace_key(sum.digest.bytes), sum.signers.size());
           vote_count_ += sum.signers.size();
           context_.send(ballot->leader, std::move(sum));
         }

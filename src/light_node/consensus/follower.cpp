@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chain/vote_tips.hpp"
+#include "runtime/event_trace.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {
@@ -167,6 +168,9 @@ bool Follower::adopt_certificate(const QuorumCertificate& certificate) {
   const bool is_new = certificates_.add_certificate(certificate);
   if (certificate.is_finalizing()) finality_.add_certificate(certificate);
   if (!is_highest) return is_new;
+  if (is_tracing())
+    record_trace_event("certificate_received",
+                       get_trace_key(hash_vote(context_.chain.chain_id, certificate.vote).bytes));
 
   view_limiter_.trust_view(rank.view);
   joins_.close_ballots(rank.view);
@@ -202,6 +206,8 @@ void Follower::adopt_view_certificate(NodeId source, const ViewCertificate& cert
 void Follower::adopt_proposal(NodeId source, SignedProposal proposal, const Vote& vote) {
   const auto entry = std::make_shared<ProposalPool::Entry>(ProposalPool::Entry{
       .message = encode_consensus_message(proposal), .vote = vote, .digest = hash_vote(context_.chain.chain_id, vote)});
+  record_trace_event(source == context_.self ? "proposal_sent" : "proposal_received",
+                     get_trace_key(entry->digest.bytes));
   entry->signed_proposal = std::move(proposal);
   context_.links.send_proposal_down(entry->message,
                                     encode_consensus_message(ProposalAnnouncement{{vote.rank, entry->digest}}), source);
@@ -242,6 +248,7 @@ void Follower::adopt_quorum(const Hash& digest, const AggregateSignature& aggreg
     certificate_verifier_.add_verified(digest, aggregate);
     adopt_view_certificate(context_.self, ViewCertificate{*join, aggregate});
   } else if (proposal != get_proposals().end()) {
+    record_trace_event("quorum_reached", get_trace_key(digest.bytes));
     proposal->second->held_quorum = aggregate;
     adopt_held_quorums();
   }

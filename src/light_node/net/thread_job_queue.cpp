@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "net/event_loop.hpp"
+#include "runtime/event_trace.hpp"
 
 namespace proofledger {
 
@@ -64,6 +65,7 @@ void ThreadJobQueue::run_worker() {
   set_thread_name(name_);
   while (std::optional<Job> job = wait_for_job()) {
     try {
+      const TraceSpan span(name_);
       job->work();
     } catch (...) {
       // Later jobs may assume that this one succeeded, as a sync assumes of the write before it.

@@ -4,12 +4,15 @@
 
 #include "chain/json_codec.hpp"
 #include "node/status_format.hpp"
+#include "runtime/event_trace.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr std::string_view blocks_prefix = "/v1/blocks/";
 constexpr size_t queued_read_count_max = 256;
+constexpr size_t trace_page_size_max = 512;
+constexpr Duration trace_recording_time = 10s;
 
 HttpResponse make_not_final_response(Height height) {
   return make_problem_response(404, {"not_found", fmt::format("height {} is not final at this node", height)}, true);
@@ -36,6 +39,24 @@ HttpResponse make_block_response(Height height, const Result<BlockHeader>& heade
   return {.body = boost::json::serialize(object)};
 }
 
+HttpResponse make_trace_response(const HttpRequest& request) {
+  const auto parameter = request.query.find("first_index");
+  const std::optional<uint64_t> first_index = parameter == request.query.end() ? 0 : parse_decimal(parameter->second);
+  if (!first_index) {
+    const Error error{"index_invalid",
+                      fmt::format("first_index \"{:.40}\" is not a 64-bit decimal number", parameter->second)};
+    return make_problem_response(400, error, false);
+  }
+  const TracePage page = read_trace_events(*first_index, trace_page_size_max, trace_recording_time);
+  boost::json::array events;
+  for (const TraceEvent& event : page.events) {
+    events.push_back({event.name.data(), event.time.count(), event.key, event.value, event.duration.count(),
+                      event.cpu_time.count(), event.run_queue_time.count()});
+  }
+  return {.body = boost::json::serialize(boost::json::object{
+              {"time_us", page.time.count()}, {"first_index", page.first_index}, {"events", std::move(events)}})};
+}
+
 }  // namespace
 
 HttpResponse make_not_ready_response() {
@@ -54,7 +75,7 @@ bool NodeEndpoints::handle_request(const HttpRequest& request, const HttpRespond
                respond);
     return true;
   }
-  auto response = get_status_response(path);
+  auto response = path == "/v1/trace" ? make_trace_response(request) : get_status_response(path);
   if (!response) return false;
   respond(std::move(*response));
   return true;

@@ -9,8 +9,8 @@ namespace proofledger {
 
 HttpResponse make_not_ready_response();
 
-/// Serves /v1/status, /v1/absent-members, /v1/blocks/HEIGHT, /healthz, /servingz, /readyz and /metrics, on the protocol
-/// thread.
+/// Serves /v1/status, /v1/absent-members, /v1/trace, /v1/blocks/HEIGHT, /healthz, /servingz, /readyz and /metrics, on
+/// the protocol thread.
 class NodeEndpoints {
  public:
   struct Dependencies {

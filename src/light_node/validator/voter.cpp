@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "runtime/event_trace.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {
@@ -98,6 +99,7 @@ void Voter::consider_proposals() {
     if (!status) continue;
     is_refusing_by_lock_ = !*status && (is_refusing_by_lock_ || status->error().code == "lock_not_extended");
     if (*status) {
+      record_trace_event("proposal_verified", get_trace_key(entry->digest.bytes));
       ++vote_count_;
       view_requests_.clear();
       write_and_sign(entry->digest);
@@ -175,6 +177,7 @@ void Voter::write_and_sign(std::optional<Hash> digest) {
       [this, digest](const BlsUncompressedSignature& signature) {
         --running_job_count_;
         if (digest) {
+          record_trace_event("vote_sent", get_trace_key(digest->bytes));
           SentSignature sent{*digest, signature, dependencies_.context.get_time()};
           if (const auto earlier = std::ranges::find(sent_signatures_, *digest, &SentSignature::digest);
               earlier != sent_signatures_.end()) {

@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "base/hex.hpp"
+#include "runtime/event_trace.hpp"
 
 namespace proofledger {
 namespace {
@@ -58,6 +59,7 @@ void Pipeline::select_read_set(const OrderedBlock& block) {
 
 void Pipeline::execute_block(OrderedBlockPtr block, const std::optional<Hash>& next_membership_hash) {
   select_read_set(*block);
+  const TraceSpan span("execute");
   ExecutedBlockPtr executed = executor_->replay_block(block->block, next_membership_hash);
   append_to_tail(std::move(block), std::move(executed));
 }
@@ -88,6 +90,7 @@ void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) 
     ambiguous_heights_.insert(descriptor.height);
   }
   submit_commit_job([this, executed] { committer_->append_block(executed); });
+  record_trace_event("block_executed", descriptor.height);
   memory_weight_ += block->memory_weight;
   executor_->set_id_read_set(nullptr);
   tail_.push_back({.ordered = std::move(block),
@@ -131,6 +134,7 @@ void Pipeline::store_committed_block(CommittedBlockPtr committed) {
   if (block.executed != committed->executed) return;
   block.committed = std::move(committed);
   committed_height_ = height;
+  record_trace_event("state_committed", height);
   on_committed_(block.committed->header);
 }
 
