@@ -286,8 +286,9 @@ class HttpApiTest(ClusterTestCase):
 
     def check_node_endpoints(self):
         self.call("getDiagnosis")
+        self.call("readTrace", expected_status=400, is_valid=False, first_index="x")
         for name in ("getHealth", "getServingState", "getReadiness", "getMetrics", "listAbsentMembers", "getHandovers",
-                     "listMembers", "getValidatorMetrics"):
+                     "listMembers", "getValidatorMetrics", "readTrace"):
             self.call(name)
         wait_until("all stake is online",
                    lambda: (status := self.call("getStatus"))["stake_online"] == status["stake_total"])
