@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: test.sh [STAGE...]
-# Runs the given stages in order, or all but sharded-history in two concurrent groups.
+# Runs the given stages in order, or all but sharded-history in concurrent groups.
 # A failed stage does not stop the later ones.
 source "$(dirname "$0")/common.sh"
 
@@ -98,7 +98,11 @@ run_background_stages() {
 }
 
 run_foreground_stages() {
-  run_stages format scripts links release cluster checker history sdk sdk-cluster packages asan tsan fuzz </dev/null
+  run_stages format scripts links release cluster </dev/null
+  # Both groups mostly wait for their clusters.
+  run_stages checker history </dev/null >build/history-stages.log 2>&1 | run_stages sdk sdk-cluster packages </dev/null
+  cat build/history-stages.log
+  run_stages asan tsan fuzz </dev/null
 }
 
 summary_file=$(mktemp)
