@@ -12,7 +12,7 @@ from combine_reports import combine_samples, merge_load_reports, publish_report
 from program import run_command, run_temporary_cluster
 from sample_host import JsonObject, sample_host
 
-# The load generator connects and signs its first three seconds before the start.
+# The load generator connects and signs its first two seconds before the start.
 PREPARATION_SECONDS = 10
 
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <latch>
 #include <set>
 
 #include "bench/sender_nonces.hpp"
@@ -74,7 +75,7 @@ TEST(TrafficGenerator, SendsHalfFromOneWalletAndRepeatsASeed) {
 TEST(SenderNonces, ReadsEachWalletOnceAndFillsGaps) {
   const std::vector<Account> accounts{{.next_nonce = 7},
                                       {.next_nonce = 1, .used_nonces = {{2, 4}}},
-                                      {.next_nonce = UINT32_MAX - 2},
+                                      {.next_nonce = UINT32_MAX - 3},
                                       {.next_nonce = uint64_t{1} << 40}};
   size_t read_count = 0;
   SenderNonces nonces(4, [&](const std::vector<AccountId>& wallets) -> Result<AccountsAnswer> {
@@ -92,6 +93,21 @@ TEST(SenderNonces, ReadsEachWalletOnceAndFillsGaps) {
     }
   }
   EXPECT_EQ(read_count, accounts.size());
+}
+
+TEST(SenderNonces, PrefetchedReadsOverlap) {
+  constexpr AccountId wallet_count = 3;
+  std::latch running_reads(wallet_count);
+  SenderNonces nonces(wallet_count, [&](const auto& wallets) -> Result<AccountsAnswer> {
+    running_reads.arrive_and_wait();
+    return AccountsAnswer{.accounts = {Account{.next_nonce = 10 + wallets.front()}}};
+  });
+  std::vector<PlannedTransfer> transfers{{.sender = 0}, {.sender = 1}, {.sender = 2}, {.sender = 1}};
+  for (const PlannedTransfer& transfer : transfers) nonces.prefetch_senders({&transfer, 1});
+  ASSERT_TRUE(nonces.assign_nonces(transfers));
+  EXPECT_EQ(transfers[0].nonce, 10);
+  EXPECT_EQ(transfers[2].nonce, 12);
+  EXPECT_EQ(transfers[3].nonce, 12);
 }
 
 TEST(SenderNonces, SplitsLargeReads) {

@@ -7,8 +7,11 @@
 namespace proofledger {
 namespace {
 
-/// Three seconds, which outlasts the failover of a nonce query from a paused producer.
-constexpr size_t look_ahead_block_count = 12;
+/// Transfers are signed two seconds before they are due.
+constexpr size_t look_ahead_block_count = 2 * ShardTraffic::blocks_per_second;
+/// Their senders are read another six seconds earlier. A read waits for a quorum of holders, which can take longer than
+/// a block of the schedule, so reads must overlap.
+constexpr size_t read_ahead_block_count = 6 * ShardTraffic::blocks_per_second;
 constexpr size_t slice_size_max = 1024;
 
 template <typename Work>
@@ -60,12 +63,21 @@ void LoadPipeline::start_next_block() {
   blocks_.push_back(post_work(planner_, [this] { return plan_block(); }));
 }
 
+void LoadPipeline::draw_next_block() {
+  --undrawn_block_count_;
+  auto& [entries, transfers] = drawn_blocks_.emplace_back(DrawnBlock{traffic_.draw_block()});
+  transfers.resize(entries.size());
+  std::ranges::transform(entries, transfers.begin(), &DrawnTransfer::transfer);
+  if (reorders_nonces_) std::ranges::reverse(transfers);
+  nonces_.prefetch_senders(transfers);
+}
+
 LoadPipeline::PlannedBlock LoadPipeline::plan_block() {
   if (is_stopping_) return make_error("cancelled", "the load has stopped");
-  const auto drawn = std::make_shared<std::vector<DrawnTransfer>>(traffic_.draw_block());
-  std::vector<PlannedTransfer> transfers(drawn->size());
-  std::ranges::transform(*drawn, transfers.begin(), &DrawnTransfer::transfer);
-  if (reorders_nonces_) std::ranges::reverse(transfers);
+  while (undrawn_block_count_ > 0 && drawn_blocks_.size() <= read_ahead_block_count) draw_next_block();
+  const auto drawn = std::make_shared<std::vector<DrawnTransfer>>(std::move(drawn_blocks_.front().entries));
+  std::vector<PlannedTransfer> transfers = std::move(drawn_blocks_.front().transfers);
+  drawn_blocks_.pop_front();
   if (const Status status = nonces_.assign_nonces(transfers); !status) {
     is_stopping_ = true;
     return tl::unexpected(status.error());

@@ -12,8 +12,9 @@
 
 namespace proofledger {
 
-/// Prepares the transfers of a generated load a few seconds ahead of their use: one thread draws them and reads their
-/// senders' nonces, and a pool signs them. The tag of each submission is an encoded TransferTag.
+/// Prepares the transfers of a generated load a few seconds ahead of their use: one thread draws them and assigns their
+/// nonces, whose reads it has started earlier, and a pool signs them. The tag of each submission is an encoded
+/// TransferTag.
 class LoadPipeline {
  public:
   LoadPipeline(const BenchContext& context, ShardTraffic traffic, TransferSigner signer, const LoadOptions& options);
@@ -32,7 +33,14 @@ class LoadPipeline {
   using SignedSlice = std::future<std::vector<Submission>>;
   using PlannedBlock = Result<std::deque<SignedSlice>>;
 
+  struct DrawnBlock {
+    std::vector<DrawnTransfer> entries;
+    /// Those of `entries`, in the order in which they get their nonces.
+    std::vector<PlannedTransfer> transfers;
+  };
+
   void start_next_block();
+  void draw_next_block();
   PlannedBlock plan_block();
   Result<AccountsAnswer> read_accounts(const std::vector<AccountId>& wallets);
 
@@ -49,6 +57,8 @@ class LoadPipeline {
 
   // Used on the planner thread only.
   ShardTraffic traffic_;
+  uint64_t undrawn_block_count_ = traffic_.get_block_count();
+  std::deque<DrawnBlock> drawn_blocks_;
   SenderNonces nonces_;
 
   // The planner posts to the signers, so it is destroyed first.

@@ -2,19 +2,25 @@
 
 namespace proofledger {
 
-Status SenderNonces::assign_nonces(std::span<PlannedTransfer> transfers) {
-  std::vector<AccountId> unread_wallets;
+void SenderNonces::start_reads(std::span<const PlannedTransfer> transfers, std::launch policy) {
+  std::vector<AccountId> wallets;
+  const auto start_read = [&] {
+    auto answer = std::async(policy, read_accounts_, wallets);
+    reads_.push_back({std::exchange(wallets, {}), std::move(answer)});
+  };
   for (const PlannedTransfer& transfer : transfers) {
     if (next_nonces_[transfer.sender] != unread_marker) continue;
-    next_nonces_[transfer.sender] = 0;
-    unread_wallets.push_back(transfer.sender);
-    if (unread_wallets.size() == query_account_count_max) {
-      PROOFLEDGER_RETURN_IF_ERROR(read_wallets(std::exchange(unread_wallets, {})));
-    }
+    next_nonces_[transfer.sender] = reading_marker;
+    wallets.push_back(transfer.sender);
+    if (wallets.size() == query_account_count_max) start_read();
   }
-  if (!unread_wallets.empty()) PROOFLEDGER_RETURN_IF_ERROR(read_wallets(unread_wallets));
+  if (!wallets.empty()) start_read();
+}
 
+Status SenderNonces::assign_nonces(std::span<PlannedTransfer> transfers) {
+  start_reads(transfers, std::launch::deferred);
   for (PlannedTransfer& transfer : transfers) {
+    while (next_nonces_[transfer.sender] == reading_marker) PROOFLEDGER_RETURN_IF_ERROR(finish_oldest_read());
     const std::optional<Nonce> nonce =
         shuffle_ && transfer.sender == shuffle_->wallet ? draw_shuffled_nonce() : allocate_nonce(transfer.sender);
     if (!nonce) return make_error("nonces_exhausted", "wallet {} has no unused nonce", transfer.sender);
@@ -29,8 +35,10 @@ CurrencyCode SenderNonces::get_currency(AccountId wallet) const {
   return other != other_currencies_.end() ? other->second : first_currency_.value();
 }
 
-Status SenderNonces::read_wallets(const std::vector<AccountId>& wallets) {
-  const Result<AccountsAnswer> answer = read_accounts_(wallets);
+Status SenderNonces::finish_oldest_read() {
+  const std::vector<AccountId> wallets = std::move(reads_.front().wallets);
+  const Result<AccountsAnswer> answer = reads_.front().answer.get();
+  reads_.pop_front();
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   for (size_t index = 0; index < wallets.size(); ++index) {
     const std::optional<Account>& account = answer->accounts[index];

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <future>
 #include <map>
 
 #include "api/messages.hpp"
@@ -29,20 +31,30 @@ class SenderNonces {
   };
   void set_shuffle(const Shuffle& shuffle) { shuffle_ = shuffle; }
 
+  /// Starts to read the new senders of `transfers`, with concurrent calls of the AccountReader on other threads.
+  void prefetch_senders(std::span<const PlannedTransfer> transfers) { start_reads(transfers, std::launch::async); }
   /// Sets the nonce and the currency of each transfer, in order. After an error the object is unusable.
   Status assign_nonces(std::span<PlannedTransfer> transfers);
 
  private:
   static constexpr uint32_t unread_marker = UINT32_MAX;
+  static constexpr uint32_t reading_marker = UINT32_MAX - 1;
   /// The wallet has gaps or a large nonce, and its state is in allocators_.
-  static constexpr uint32_t allocator_marker = UINT32_MAX - 1;
+  static constexpr uint32_t allocator_marker = UINT32_MAX - 2;
+
+  struct Read {
+    std::vector<AccountId> wallets;
+    std::future<Result<AccountsAnswer>> answer;
+  };
 
   CurrencyCode get_currency(AccountId wallet) const;
-  Status read_wallets(const std::vector<AccountId>& wallets);
+  void start_reads(std::span<const PlannedTransfer> transfers, std::launch policy);
+  Status finish_oldest_read();
   std::optional<Nonce> allocate_nonce(AccountId wallet);
   std::optional<Nonce> draw_shuffled_nonce();
 
   AccountReader read_accounts_;
+  std::deque<Read> reads_;
   std::vector<uint32_t> next_nonces_;
   std::map<AccountId, NonceAllocator> allocators_;
   /// That of the first wallet that was read, and the wallets that have another.

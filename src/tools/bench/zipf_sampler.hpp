@@ -19,11 +19,13 @@ class ZipfSampler {
  private:
   /// An antiderivative of x^-exponent.
   double integrate_density(double position) const;
+  double invert_integral(double area) const;
 
   double count_;
   double exponent_;
   double area_start_;
   double area_end_;
+  double accepted_distance_;
 };
 
 /// A seeded bijection on 0 to count - 1 that maps neighbouring ranks to distant indexes.
