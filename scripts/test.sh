@@ -100,7 +100,7 @@ run_background_stages() {
 run_foreground_stages() {
   run_stages format scripts links release cluster </dev/null
   # Both groups mostly wait for their clusters.
-  run_stages checker history </dev/null >build/history-stages.log 2>&1 | run_stages sdk sdk-cluster packages </dev/null
+  run_stages checker history </dev/null >build/history-stages.log 2>&1 | (run_stages sdk sdk-cluster packages </dev/null)
   cat build/history-stages.log
   run_stages asan tsan fuzz </dev/null
 }
