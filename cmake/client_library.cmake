@@ -8,6 +8,7 @@ list(TRANSFORM client_modules PREPEND proofledger_ OUTPUT_VARIABLE bundled_targe
 foreach(target IN LISTS bundled_targets ITEMS blake3 blst)
   get_target_property(type ${target} TYPE)
   if(type STREQUAL "STATIC_LIBRARY")
+    make_position_independent(${target})
     target_sources(proofledger_client_library PRIVATE $<TARGET_OBJECTS:${target}>)
   endif()
 endforeach()

@@ -33,6 +33,12 @@ function(add_module name)
   endif()
 endfunction()
 
+# Lets the static library `target` be linked into a shared one. No symbol can be interposed, so calls are still inlined.
+function(make_position_independent target)
+  set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+  target_compile_options(${target} PRIVATE $<$<COMPILE_LANGUAGE:C,CXX>:-fno-semantic-interposition>)
+endfunction()
+
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()
 endif()

@@ -109,7 +109,9 @@ TEST(CsvReader, DecodesUtf16AcrossBlockBoundaries) {
 TEST(CsvReader, RefusesWhatCouldBeMisread) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", R"(expected a header with the columns "id", "value")"},
-      {"PK\x03\x04\x1B[2J", "in the first 64 KiB"},
+      {"\x1B[2J", "in the first 64 KiB"},
+      {"PK\x03\x04\x1B[2J", "no complete xlsx workbook"},
+      {"\xD0\xCF\x11\xE0", "is an .xls file or has a password"},
       {"id,\x1B[2J\n", R"(the row "id", "\x1b[2J" lacks "value")"},
       {std::string(65'527, '\n') + " id,value2\n1,2\n", "expected a header"},
       {"id,value\n1,2\nid;value\n3;4\n", "a header for each of the delimiters"},

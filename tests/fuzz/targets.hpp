@@ -23,6 +23,7 @@ std::vector<FuzzTarget> list_registry_targets();
 std::vector<FuzzTarget> list_id_targets();
 std::vector<FuzzTarget> list_text_targets();
 std::vector<FuzzTarget> list_file_targets();
+std::vector<FuzzTarget> list_corporate_file_targets();
 std::vector<FuzzTarget> list_object_targets();
 FuzzTarget make_id_download_target();
 /// A running cluster that receives a script of signed messages from one lying peer.

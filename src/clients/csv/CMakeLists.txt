@@ -1,1 +1,1 @@
-add_module(csv proofledger_base ${CSV_LIBRARY} PkgConfig::icu)
+add_module(csv proofledger_base proofledger_xml ${CSV_LIBRARY} PkgConfig::icu PkgConfig::zip)

@@ -5,13 +5,17 @@
 #include <algorithm>
 #include <charconv>
 
+#include "csv/file_kind.hpp"
 #include "csv/record_parser.hpp"
 #include "csv/text_stream.hpp"
+#include "csv/workbook.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr std::string_view delimiters = ",;\t|";
+/// Bounds the search for the header of a sheet.
+constexpr size_t title_row_count_max = 1000;
 
 auto match_name(std::string_view name) {
   return [name](const std::string& field) { return is_same_column(field, name); };
@@ -29,9 +33,10 @@ std::string quote_names(const CsvFields& names) {
 }
 
 /// Quotes nothing of a file without any required column, which may be a key or a token.
-Error describe_missing_header(const CsvFormat& format, const CsvFields& closest_record) {
+Error describe_missing_header(const CsvFormat& format, const CsvFields& closest_record,
+                              std::string_view searched_range = "the first 64 KiB of a CSV file") {
   const std::string expectation = fmt::format("expected a header with the columns {}", quote_names(format.required));
-  if (closest_record.empty()) return {"csv_invalid", expectation + " in the first 64 KiB of a CSV file"};
+  if (closest_record.empty()) return {"csv_invalid", fmt::format("{} in {}", expectation, searched_range)};
   CsvFields missing_names = format.required;
   std::erase_if(missing_names,
                 [&](const std::string& name) { return std::ranges::any_of(closest_record, match_name(name)); });
@@ -39,26 +44,87 @@ Error describe_missing_header(const CsvFormat& format, const CsvFields& closest_
                                         quote_names(missing_names))};
 }
 
-Result<char> find_delimiter(std::string_view first_block, const CsvFormat& format) {
-  std::string header_delimiters;
+/// Keeps the record with the most required columns, for an error message.
+struct HeaderSearch {
+  const CsvFormat& format;
   CsvFields closest_record;
   size_t closest_count = 0;
+
+  /// Returns true for a header.
+  bool add_record(const CsvFields& fields) {
+    const size_t count = count_required_columns(format, fields);
+    if (count > closest_count) std::tie(closest_count, closest_record) = std::pair(count, fields);
+    return count == format.required.size();
+  }
+};
+
+Result<char> find_delimiter(std::string_view first_block, const CsvFormat& format) {
+  std::string header_delimiters;
+  HeaderSearch search{format};
   for (const char delimiter : delimiters) {
     bool has_header = false;
     CsvRecordParser parser(delimiter, [&](const CsvFields& fields) {
-      if (has_header) return Status();
-      const size_t count = count_required_columns(format, fields);
-      if (count > closest_count) std::tie(closest_count, closest_record) = std::pair(count, fields);
-      has_header = count == format.required.size();
+      has_header = has_header || search.add_record(fields);
       return Status();
     });
     std::ignore = parser.parse_block(first_block).and_then([&] { return parser.finish(); });
     if (has_header) header_delimiters += delimiter;
   }
-  if (header_delimiters.empty()) return tl::unexpected(describe_missing_header(format, closest_record));
+  if (header_delimiters.empty()) return tl::unexpected(describe_missing_header(format, search.closest_record));
   // A header with one column has no delimiter, and the comma is the first.
-  if (header_delimiters.size() == 1 || closest_record.size() == 1) return header_delimiters.front();
+  if (header_delimiters.size() == 1 || search.closest_record.size() == 1) return header_delimiters.front();
   return make_error("csv_invalid", "the file has a header for each of the delimiters {:?}", header_delimiters);
+}
+
+Result<WorkbookSheet> choose_sheet(Workbook& workbook, const CsvFormat& format) {
+  HeaderSearch search{format};
+  CsvFields all_names;
+  CsvFields matching_names;
+  const WorkbookSheet* matching_sheet = nullptr;
+  bool has_candidate = false;
+  for (const WorkbookSheet& sheet : workbook.get_sheets()) {
+    all_names.push_back(sheet.name);
+    if (format.sheet_name.empty() ? sheet.is_hidden : !is_same_column(sheet.name, format.sheet_name)) continue;
+    has_candidate = true;
+    size_t title_row_count = 0;
+    PROOFLEDGER_RETURN_IF_ERROR(workbook.read_rows(sheet, [&](const SheetRow& row) {
+      if (!search.add_record(row.fields)) return ++title_row_count < title_row_count_max;
+      matching_names.push_back(sheet.name);
+      matching_sheet = &sheet;
+      return false;
+    }));
+  }
+  if (matching_names.size() == 1) return *matching_sheet;
+  if (!has_candidate && !format.sheet_name.empty()) {
+    return make_error("xlsx_invalid", "--sheet is {}, but the workbook has the sheets {}",
+                      quote_field(format.sheet_name), quote_names(all_names));
+  }
+  if (matching_names.empty()) {
+    return tl::unexpected(describe_missing_header(
+        format, search.closest_record, fmt::format("the first {} rows of a visible sheet", title_row_count_max)));
+  }
+  return make_error("xlsx_invalid", "each of the sheets {} has the header; {}", quote_names(matching_names),
+                    format.ignored ? "select one with --sheet" : "keep only one");
+}
+
+/// Returns why a row may not read a cell, or nothing.
+std::string_view describe_cell_problem(CellKind kind, bool is_amount) {
+  switch (kind) {
+    case CellKind::text:
+    case CellKind::number:
+      return {};
+    case CellKind::labelled_number:
+      return is_amount ? "" : "is a number whose format adds text; enter it as text";
+    case CellKind::rounded_number:
+      return "has over 15 digits, which the spreadsheet has rounded; enter it as text";
+    case CellKind::localized_date:
+      return "is a date in a spreadsheet's format; enter it as text, or give it the format yyyy-mm-dd or yyyy-mm";
+    case CellKind::error_value:
+      return "is a spreadsheet's error value";
+    case CellKind::uncomputed_formula:
+      return "is a formula without a stored result; open the workbook, and save it";
+  }
+  return {};
 }
 
 /// Returns true for the line "sep=" and the delimiter, which tells Excel how to split the file.
@@ -75,7 +141,9 @@ class TableReader {
 
   bool has_header() const { return !header_.empty(); }
 
-  Status handle_record(const CsvFields& fields, uint64_t line_number, bool is_multiline) {
+  /// `cell_kinds` is empty for CSV.
+  Status handle_record(const CsvFields& fields, uint64_t line_number, bool is_multiline,
+                       std::span<const CellKind> cell_kinds = {}) {
     const CsvRecordKind kind = classify_record(fields);
     if (on_record_) on_record_({kind, line_number, delimiter_, fields});
     if (kind == CsvRecordKind::title && !format_.controlled_key_index && !is_delimiter_declaration(fields)) {
@@ -89,8 +157,9 @@ class TableReader {
     if (row_count_++ == format_.row_count_max)
       return make_error(format_.row_limit_error_code, "the file has over {} rows", format_.row_count_max);
     for (size_t index = 0; index < field_indexes_.size(); ++index) selected_fields_[index] = get_field(fields, index);
-    const Status status =
-        check_row(fields, is_multiline).and_then([&] { return on_row_({line_number, selected_fields_}); });
+    const Status status = check_row(fields, is_multiline, /*has_delimiter=*/cell_kinds.empty())
+                              .and_then([&] { return apply_cell_kinds(cell_kinds, line_number); })
+                              .and_then([&] { return on_row_({line_number, selected_fields_}); });
     if (!status) errors_.add_error(line_number, status.error());
     return {};
   }
@@ -101,6 +170,22 @@ class TableReader {
   std::string_view get_field(const CsvFields& fields, size_t column_index) const {
     const size_t index = field_indexes_[column_index];
     return index < fields.size() ? std::string_view(fields[index]) : std::string_view();
+  }
+
+  Status apply_cell_kinds(std::span<const CellKind> cell_kinds, uint64_t row_number) {
+    for (size_t index = 0; index < field_indexes_.size(); ++index) {
+      const size_t column_index = field_indexes_[index];
+      if (column_index >= cell_kinds.size() || cell_kinds[column_index] == CellKind::text) continue;
+      const bool is_amount = index == format_.amount_index;
+      if (const std::string_view problem = describe_cell_problem(cell_kinds[column_index], is_amount);
+          !problem.empty()) {
+        return make_error("xlsx_invalid", "{} {} in cell {} {}", escape_field(header_[column_index]),
+                          quote_field(selected_fields_[index]), format_cell_name(column_index, row_number), problem);
+      }
+      if (is_amount)
+        selected_fields_[index] = marked_amount_.assign(1, numeric_cell_marker).append(selected_fields_[index]);
+    }
+    return {};
   }
 
   CsvRecordKind classify_record(const CsvFields& fields) const {
@@ -152,7 +237,7 @@ class TableReader {
                       format_.ignored ? "give --ignore-column NAME for each that does not" : "remove them");
   }
 
-  Status check_row(const CsvFields& fields, bool is_multiline) const {
+  Status check_row(const CsvFields& fields, bool is_multiline, bool has_delimiter) const {
     if (is_multiline && !format_.controlled_key_index)
       return make_error("csv_invalid", "a field has a line break, so its quotation marks may hide rows");
     for (size_t index = 0; index < fields.size(); ++index) {
@@ -161,7 +246,7 @@ class TableReader {
       if (format_.ignores_all_other_columns && !is_surplus) continue;
       return make_error("csv_invalid", "field {} has the value {}, but no column name{}{}", index + 1,
                         quote_field(fields[index]),
-                        delimiter_ == ',' ? "; a value with a comma needs quotation marks" : "",
+                        has_delimiter && delimiter_ == ',' ? "; a value with a comma needs quotation marks" : "",
                         format_.ignored ? "; --ignore-column '' ignores unnamed columns" : "");
     }
     return {};
@@ -178,13 +263,24 @@ class TableReader {
   /// Of the required and the optional columns.
   std::vector<size_t> field_indexes_;
   std::vector<std::string_view> selected_fields_;
+  std::string marked_amount_;
   uint64_t row_count_ = 0;
 };
 
-}  // namespace
+Status read_workbook_table(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
+                           const CsvRecordHandler& on_record) {
+  Result<Workbook> workbook = Workbook::open_file(errors.get_path());
+  PROOFLEDGER_RETURN_IF_ERROR(workbook);
+  const Result<WorkbookSheet> sheet = choose_sheet(*workbook, format);
+  PROOFLEDGER_RETURN_IF_ERROR(sheet);
+  TableReader reader(format, ',', errors, on_row, on_record);
+  return workbook->read_rows(*sheet, [&](const SheetRow& row) {
+    return reader.handle_record(row.fields, row.number, /*is_multiline=*/false, row.kinds).map([] { return true; });
+  });
+}
 
-Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
-                     const CsvRecordHandler& on_record) {
+Status read_text_table(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
+                       const CsvRecordHandler& on_record) {
   std::optional<TableReader> reader;
   std::optional<CsvRecordParser> parser;
   const auto add_current_position = [&](const Error& error) {
@@ -206,6 +302,22 @@ Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHan
   PROOFLEDGER_RETURN_IF_ERROR(parser->finish().map_error(add_current_position));
   // The end of the first block may have truncated a name to a required one.
   return reader->has_header() ? Status() : tl::unexpected(describe_missing_header(format, {}));
+}
+
+}  // namespace
+
+Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
+                     const CsvRecordHandler& on_record) {
+  const std::filesystem::path& path = errors.get_path();
+  const FileKind kind = detect_file_kind(path);
+  if (kind == FileKind::compound_document) {
+    return make_error("xlsx_invalid", "{} is an .xls file or has a password; save it as xlsx or CSV, without one",
+                      path.string());
+  }
+  if (kind != FileKind::zip_archive) return read_text_table(format, errors, on_row, on_record);
+  return read_workbook_table(format, errors, on_row, on_record).map_error([&](const Error& error) {
+    return Error{error.code, fmt::format("{}: {}", path.string(), error.message)};
+  });
 }
 
 Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row,

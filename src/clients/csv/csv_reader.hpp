@@ -1,6 +1,6 @@
 #pragma once
 
-// The one reader of tables: payout, results, legs, balance and trace files.
+// The one reader of tables: payout, results, legs, balance and trace files, as CSV or as an xlsx workbook.
 
 #include <functional>
 #include <optional>
@@ -12,6 +12,9 @@
 namespace proofledger {
 
 using CsvFields = std::vector<std::string>;
+
+/// Precedes an amount that a workbook stores as a number. It has a decimal point, whatever the file's texts have.
+inline constexpr char numeric_cell_marker = '\x1F';
 
 /// Column names match in any letter case and order.
 struct CsvFormat {
@@ -29,6 +32,10 @@ struct CsvFormat {
   std::string encoding;
   uint64_t row_count_max = UINT64_MAX;
   ErrorCode row_limit_error_code = "csv_invalid";
+  /// The required column whose numbers get numeric_cell_marker, and may have a currency symbol in their format.
+  std::optional<size_t> amount_index;
+  /// Of a workbook. Empty for its one visible sheet that has the header.
+  std::string sheet_name;
 };
 
 struct CsvRow {
@@ -53,7 +60,8 @@ using CsvRecordHandler = std::function<void(const CsvRecord& record)>;
 /// Streams the file or pipe errors.get_path(). The header is the first record with all required columns, under one of
 /// the delimiters comma, semicolon, tab and vertical bar. The records above it are titles. Malformed rows and the
 /// errors of `on_row` go to `errors`; only an error that prevents further reading is returned. `on_record` receives
-/// each non-blank record before `on_row` does.
+/// each non-blank record before `on_row` does. A workbook must be a regular file, and its line numbers are those of its
+/// rows.
 Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
                      const CsvRecordHandler& on_record = {});
 

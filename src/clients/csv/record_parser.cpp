@@ -22,6 +22,16 @@ std::string_view trim_white_space(std::string_view text) {
   return text;
 }
 
+size_t normalize_field(std::string& field) {
+  if (field.find('\r') != std::string::npos) {
+    boost::replace_all(field, "\r\n", "\n");
+    std::ranges::replace(field, '\r', '\n');
+  }
+  const size_t line_break_count = std::ranges::count(field, '\n');
+  if (const std::string_view trimmed = trim_white_space(field); trimmed.size() != field.size()) field = trimmed;
+  return line_break_count;
+}
+
 CsvRecordParser::CsvRecordParser(char delimiter, RecordHandler on_record)
     : parser_(std::make_unique<csv_parser>()), on_record_(std::move(on_record)) {
   csv_init(parser_.get(), CSV_REPALL_NL);
@@ -63,12 +73,7 @@ void CsvRecordParser::handle_field(void* data, size_t size, void* self) {
   std::string& field = parser.fields_.emplace_back();
   if (size == 0) return;
   field.assign(static_cast<const char*>(data), size);
-  if (field.find('\r') != std::string::npos) {
-    boost::replace_all(field, "\r\n", "\n");
-    std::ranges::replace(field, '\r', '\n');
-  }
-  parser.quoted_line_break_count_ += std::ranges::count(field, '\n');
-  if (const std::string_view trimmed = trim_white_space(field); trimmed.size() != field.size()) field = trimmed;
+  parser.quoted_line_break_count_ += normalize_field(field);
 }
 
 void CsvRecordParser::handle_record_end(int terminator, void* self) {

@@ -50,4 +50,7 @@ class CsvRecordParser {
 /// Removes ASCII white space, no-break spaces and zero-width spaces from both ends.
 std::string_view trim_white_space(std::string_view text);
 
+/// Trims `field`, and turns its line breaks into LF. Returns their count before the trimming.
+size_t normalize_field(std::string& field);
+
 }  // namespace proofledger

@@ -1,1 +1,1 @@
-add_module(payout proofledger_wallet proofledger_csv proofledger_files proofledger_node)
+add_module(payout proofledger_wallet proofledger_csv proofledger_iso20022 proofledger_files proofledger_node)

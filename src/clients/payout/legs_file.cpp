@@ -11,7 +11,8 @@ Result<LegsFile> read_legs_file(RowErrors& errors) {
   const CsvFormat format{.required = {"sender", "recipient", "amount"},
                          .optional = {"currency"},
                          .row_count_max = leg_count_max,
-                         .row_limit_error_code = "too_many_legs"};
+                         .row_limit_error_code = "too_many_legs",
+                         .amount_index = 2};
   LegsFile file;
   const auto add_row = [&](const CsvRow& row) -> Status {
     const Result<AccountId> sender = parse_account_field("sender", row.fields[0]);

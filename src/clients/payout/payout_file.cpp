@@ -1,7 +1,9 @@
 #include "payout/payout_file.hpp"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
 
+#include "csv/file_kind.hpp"
 #include "csv/spreadsheet_row.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
@@ -17,6 +19,10 @@ namespace {
 constexpr size_t stored_field_size_max = 1100;
 constexpr size_t listed_skipped_line_count_max = 10;
 
+/// The transfers of a pain.001 are read as rows with these columns.
+constexpr std::array<std::string_view, 8> message_column_names{"EndToEndId", "InstrId",  "UETR",   "PmtInfId",
+                                                               "CdtrAcct",   "InstdAmt", "RmtInf", "currency"};
+
 /// Where a row's fields are among those of `format`.
 struct PayoutLayout {
   static constexpr size_t recipient_index = 0;
@@ -27,6 +33,8 @@ struct PayoutLayout {
   KeyTemplate key_template;
   size_t reference_index = 0;
   size_t currency_index = 0;
+  /// For a pain.001, the index in message_column_names of each field. Empty for a table.
+  std::vector<size_t> message_columns;
 
   size_t get_field_count() const { return format.required.size() + format.optional.size(); }
 };
@@ -34,15 +42,16 @@ struct PayoutLayout {
 Result<PayoutLayout> plan_layout(const PayoutProfile& profile) {
   Result<std::map<std::string, std::string>> names = profile.parse_assignments();
   PROOFLEDGER_RETURN_IF_ERROR(names);
-  const Result<KeyTemplate> key_template = profile.id_template.empty() ? KeyTemplate::make_for_column(names->at("id"))
-                                                                       : KeyTemplate::parse_text(profile.id_template);
+  const Result<KeyTemplate> key_template = KeyTemplate::choose_template(profile.id_template, names->at("id"));
   PROOFLEDGER_RETURN_IF_ERROR(key_template);
   PayoutLayout layout{.format = {.required = {names->at("recipient"), names->at("amount")},
                                  .ignored = profile.ignored_columns,
                                  .controlled_key_index = PayoutLayout::recipient_index,
                                  .encoding = profile.encoding,
                                  .row_count_max = payout_row_count_max,
-                                 .row_limit_error_code = "payout_too_large"},
+                                 .row_limit_error_code = "payout_too_large",
+                                 .amount_index = PayoutLayout::amount_index,
+                                 .sheet_name = profile.sheet_name},
                       .key_template = *key_template};
   CsvFormat& format = layout.format;
   std::ranges::copy(key_template->get_columns(), std::back_inserter(format.required));
@@ -59,6 +68,27 @@ Result<PayoutLayout> plan_layout(const PayoutProfile& profile) {
   return layout;
 }
 
+Result<PayoutLayout> plan_message_layout(PayoutProfile profile) {
+  CsvFields& assignments = profile.column_assignments;
+  PROOFLEDGER_RETURN_IF_ERROR(profile.parse_assignments({"id"}, {"reference"}));
+  assignments.insert(assignments.begin(), {"recipient=CdtrAcct", "amount=InstdAmt", "reference=RmtInf"});
+  if (profile.id_template.empty()) assignments.insert(assignments.begin(), "id=EndToEndId");
+  Result<PayoutLayout> layout = plan_layout(profile);
+  PROOFLEDGER_RETURN_IF_ERROR(layout);
+  for (const CsvFields& names : {layout->format.required, layout->format.optional}) {
+    for (const std::string& name : names) {
+      const auto* column = std::ranges::find_if(message_column_names,
+                                                [&](std::string_view other) { return is_same_column(name, other); });
+      if (column == message_column_names.end()) {
+        return make_error("usage_invalid", "a pain.001 has no column {}; use EndToEndId, InstrId, UETR or PmtInfId",
+                          quote_field(name));
+      }
+      layout->message_columns.push_back(column - message_column_names.begin());
+    }
+  }
+  return layout;
+}
+
 bool is_address(std::string_view field) {
   return field.starts_with("pl-") || boost::istarts_with(field, "pl-", std::locale::classic());
 }
@@ -69,6 +99,8 @@ struct RawChunk {
   std::string text;
   /// The end of each field in `text`.
   std::vector<size_t> field_ends;
+  /// One for each row of a pain.001.
+  std::vector<CreditTransferIds> message_ids;
 };
 
 struct ParsedChunk {
@@ -96,6 +128,8 @@ class RowParser {
       }
       add_row(fields, line_number, chunk);
     }
+    for (size_t index = 0; index < raw.message_ids.size(); ++index)
+      chunk.rows[index].message_ids = raw.message_ids[index];
     return chunk;
   }
 
@@ -114,7 +148,17 @@ class RowParser {
   }
 
   Status parse_key(std::span<const std::string_view> fields, PayoutRow& row) const {
-    return layout_.key_template.build_key(fields)
+    const bool is_message = !layout_.message_columns.empty();
+    const auto key_fields = fields.first(layout_.key_template.get_columns().size());
+    if (is_message && std::ranges::count(key_fields, "NOTPROVIDED") != 0) {
+      return make_error("id_invalid",
+                        "NOTPROVIDED identifies no payment; export ids, or select others, as with --column id=InstrId");
+    }
+    return layout_.key_template.build_key(fields, /*allows_long_numbers=*/is_message)
+        .map_error([&](Error error) {
+          if (is_message) boost::replace_last(error.message, "{id}", "{EndToEndId}");
+          return error;
+        })
         .and_then([&](std::string key) {
           row.key = std::move(key);
           return derive_payment_id(options_.chain_id, options_.sender, row.key);
@@ -170,21 +214,11 @@ class PayoutFileReader {
       : options_(options), layout_(layout), errors_(errors), file_{.options = options}, parser_(options, layout) {}
 
   Result<PayoutFile> read_file() && {
-    const auto add_record = [&](const CsvRecord& record) {
-      if (record.kind == CsvRecordKind::skipped) add_skipped_line(record.line_number);
-    };
-    Status status =
-        read_csv_file(layout_.format, errors_, std::bind_front(&PayoutFileReader::add_row, this), add_record);
-    if (!status && status.error().code == "column_missing") {
-      status.error().message +=
-          "; --column ROLE=NAME selects another name, --id builds ids from other columns, and `payout add-ids` numbers "
-          "the rows";
-    }
-    PROOFLEDGER_RETURN_IF_ERROR(status);
+    PROOFLEDGER_RETURN_IF_ERROR(layout_.message_columns.empty() ? read_table() : read_message());
     if (!raw_.line_numbers.empty()) start_chunk();
     pipeline_.finish_tasks();
     report_duplicates();
-    const std::string& name = options_.profile.decimal_separator;
+    const std::string name = file_.message ? "point" : options_.profile.decimal_separator;
     const auto declared_total = options_.has_control_values ? std::optional(options_.total_amount) : std::nullopt;
     const Result<char> separator =
         name.empty() ? survey_.choose_separator(declared_total) : Result<char>(name == "point" ? '.' : ',');
@@ -196,6 +230,52 @@ class PayoutFileReader {
   }
 
  private:
+  Status read_table() {
+    const auto add_record = [&](const CsvRecord& record) {
+      if (record.kind == CsvRecordKind::skipped) add_skipped_line(record.line_number);
+    };
+    Status status =
+        read_csv_file(layout_.format, errors_, std::bind_front(&PayoutFileReader::add_row, this), add_record);
+    if (!status && status.error().code == "column_missing") {
+      status.error().message +=
+          "; --column ROLE=NAME selects another name, --id builds ids from other columns, and `payout add-ids` numbers "
+          "the rows";
+    }
+    return status;
+  }
+
+  Status read_message() {
+    const CreditTransferRules rules{options_.sender, options_.currency, options_.profile.ignored_columns,
+                                    payout_row_count_max};
+    Result<CreditTransferMessage> message =
+        read_credit_transfers(rules, errors_, std::bind_front(&PayoutFileReader::add_transfer, this));
+    PROOFLEDGER_RETURN_IF_ERROR(message);
+    if (!options_.is_total_declared && !message->control_sum)
+      return make_error("usage_invalid", "{} has no GrpHdr/CtrlSum, so --total is required",
+                        errors_.get_path().string());
+    if (!options_.is_count_declared) file_.options.row_count = message->transfer_count;
+    if (!options_.is_total_declared) file_.options.total_amount = message->control_sum.value();
+    file_.message = std::move(*message);
+    return {};
+  }
+
+  void add_transfer(const CreditTransfer& transfer) {
+    const std::string amount = format_amount(transfer.amount, options_.currency.decimal_count);
+    const CreditTransferIds& ids = transfer.ids;
+    // The reader has checked the currency.
+    const std::array<std::string_view, message_column_names.size()> columns{ids.end_to_end_id,
+                                                                            ids.instruction_id,
+                                                                            ids.uetr,
+                                                                            transfer.group_id,
+                                                                            transfer.creditor_account,
+                                                                            amount,
+                                                                            transfer.remittance_text,
+                                                                            ""};
+    for (const size_t index : layout_.message_columns) add_field(columns[index]);
+    raw_.message_ids.push_back(ids);
+    finish_row(transfer.line_number);
+  }
+
   void add_skipped_line(uint64_t line_number) {
     if (skipped_lines_.size() < listed_skipped_line_count_max) skipped_lines_.push_back(line_number);
   }
@@ -205,13 +285,19 @@ class PayoutFileReader {
       add_skipped_line(row.line_number);
       return {};
     }
-    raw_.line_numbers.push_back(row.line_number);
-    for (const std::string_view field : row.fields) {
-      raw_.text += field.substr(0, stored_field_size_max);
-      raw_.field_ends.push_back(raw_.text.size());
-    }
-    if (raw_.line_numbers.size() == RowStore::chunk_row_count) start_chunk();
+    for (const std::string_view field : row.fields) add_field(field);
+    finish_row(row.line_number);
     return {};
+  }
+
+  void add_field(std::string_view field) {
+    raw_.text += field.substr(0, stored_field_size_max);
+    raw_.field_ends.push_back(raw_.text.size());
+  }
+
+  void finish_row(uint64_t line_number) {
+    raw_.line_numbers.push_back(line_number);
+    if (raw_.line_numbers.size() == RowStore::chunk_row_count) start_chunk();
   }
 
   void start_chunk() {
@@ -237,8 +323,7 @@ class PayoutFileReader {
       const auto first = first_indexes.find(static_cast<uint32_t>(line_numbers.size()));
       line_numbers.push_back(row.line_number);
       if (first == first_indexes.end() || row.key.empty()) return;
-      errors_.add_error(row.line_number, {"id_duplicate", fmt::format("id {:?} is also on line {}", row.key,
-                                                                      line_numbers[first->second])});
+      errors_.add_error(row.line_number, make_duplicate_error(row.key, line_numbers[first->second]));
     });
   }
 
@@ -255,12 +340,13 @@ class PayoutFileReader {
   Status check_control_values(char decimal_separator) const {
     const uint32_t row_count = file_.index.get_row_count();
     const std::optional<Amount> total = survey_.compute_total(decimal_separator);
-    if (!options_.has_control_values || (row_count == options_.row_count && total == options_.total_amount)) return {};
+    const PayoutFileOptions& declared = file_.options;
+    if (!declared.has_control_values || (row_count == declared.row_count && total == declared.total_amount)) return {};
     const uint8_t decimal_count = options_.currency.decimal_count;
     return make_error(
         "control_mismatch", "{} has {} rows with the total {}, but --count is {} and --total is {}{}",
         errors_.get_path().string(), row_count, total ? format_amount(*total, decimal_count) : "above the maximum",
-        options_.row_count, format_amount(options_.total_amount, decimal_count),
+        declared.row_count, format_amount(declared.total_amount, decimal_count),
         skipped_lines_.empty() ? "" : fmt::format("; lines without a recipient: {}", fmt::join(skipped_lines_, ", ")));
   }
 
@@ -304,9 +390,9 @@ Result<AccountId> parse_account_field(std::string_view column_name, std::string_
 }
 
 Result<PayoutFile> read_payout_file(const PayoutFileOptions& options, RowErrors& errors) {
-  return plan_layout(options.profile).and_then([&](const PayoutLayout& layout) {
-    return PayoutFileReader(options, layout, errors).read_file();
-  });
+  const bool is_message = detect_file_kind(errors.get_path()) == FileKind::xml;
+  return (is_message ? plan_message_layout(options.profile) : plan_layout(options.profile))
+      .and_then([&](const PayoutLayout& layout) { return PayoutFileReader(options, layout, errors).read_file(); });
 }
 
 }  // namespace proofledger

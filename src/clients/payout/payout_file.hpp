@@ -23,6 +23,9 @@ struct PayoutFileOptions {
   AccountId sender = 0;
   /// Recipients must have an id below it.
   uint32_t account_count = UINT32_MAX;
+  /// A pain.001 has its own control values, which replace those that are not declared. It must match the others too.
+  bool is_count_declared = true;
+  bool is_total_declared = true;
 };
 
 /// Finds the row of an id, with 32 bytes of memory for each row.
@@ -50,6 +53,8 @@ struct PayoutFile {
   RowStore rows;
   RowIndex index;
   bool has_non_ascii_reference = false;
+  /// Set for a pain.001.
+  std::optional<CreditTransferMessage> message;
 };
 
 inline bool may_be_wallet(std::string_view field) {
@@ -59,8 +64,9 @@ inline bool may_be_wallet(std::string_view field) {
 /// Parses an address or a wallet id as spreadsheets write it. Errors name `column_name`.
 Result<AccountId> parse_account_field(std::string_view column_name, std::string_view field);
 
-/// Reads errors.get_path(), and adds every invalid row to `errors`. Succeeds only if there is none, and exactly one
-/// reading of the file has the declared count and total; otherwise the error is "control_mismatch".
+/// Reads errors.get_path() as CSV, xlsx or pain.001, and adds every invalid row to `errors`. Succeeds only if there is
+/// none, and exactly one reading of the file has the declared count and total; otherwise the error is
+/// "control_mismatch".
 Result<PayoutFile> read_payout_file(const PayoutFileOptions& options, RowErrors& errors);
 
 }  // namespace proofledger

@@ -25,6 +25,7 @@ struct ScalarOptions {
     visit("plain-ids", profile.allows_plain_ids);
     visit("decimal-separator", profile.decimal_separator);
     visit("encoding", profile.encoding);
+    visit("sheet", profile.sheet_name);
   }
 };
 
@@ -43,8 +44,10 @@ Result<PayoutProfile> parse_profile(std::string_view text) {
 
 }  // namespace
 
-Result<std::map<std::string, std::string>> PayoutProfile::parse_assignments() const {
-  constexpr std::array<std::string_view, 5> roles{"id", "recipient", "amount", "reference", "currency"};
+Result<std::map<std::string, std::string>> PayoutProfile::parse_assignments(const CsvFields& required_roles,
+                                                                            const CsvFields& optional_roles) const {
+  CsvFields roles = required_roles;
+  roles.insert(roles.end(), optional_roles.begin(), optional_roles.end());
   std::map<std::string, std::string> names;
   for (const std::string& assignment : column_assignments) {
     const size_t offset = assignment.find('=');
@@ -57,7 +60,7 @@ Result<std::map<std::string, std::string>> PayoutProfile::parse_assignments() co
   }
   if (names.contains("id") && !id_template.empty())
     return make_error("usage_invalid", "--id excludes --column id=NAME");
-  for (const char* role : {"id", "recipient", "amount"}) names.try_emplace(role, role);
+  for (const std::string& role : required_roles) names.try_emplace(role, role);
   return names;
 }
 
@@ -67,7 +70,8 @@ Result<PayoutProfile> load_payout_profile(const std::filesystem::path& path, con
   std::ranges::copy(overrides.column_assignments, std::back_inserter(profile->column_assignments));
   std::ranges::copy(overrides.ignored_columns, std::back_inserter(profile->ignored_columns));
   profile->allows_plain_ids |= overrides.allows_plain_ids;
-  for (const auto member : {&PayoutProfile::id_template, &PayoutProfile::decimal_separator, &PayoutProfile::encoding}) {
+  for (const auto member : {&PayoutProfile::id_template, &PayoutProfile::decimal_separator, &PayoutProfile::encoding,
+                            &PayoutProfile::sheet_name}) {
     if (!(overrides.*member).empty()) (*profile).*member = overrides.*member;
   }
   return profile;

@@ -17,9 +17,13 @@ struct PayoutProfile {
   /// "point", "comma", or empty for whichever matches the declared total.
   std::string decimal_separator;
   std::string encoding;
+  std::string sheet_name;
 
   /// Returns the column names by role, those of the required roles always, or fails with "usage_invalid".
-  Result<std::map<std::string, std::string>> parse_assignments() const;
+  Result<std::map<std::string, std::string>> parse_assignments(const CsvFields& required_roles = {"id", "recipient",
+                                                                                                  "amount"},
+                                                               const CsvFields& optional_roles = {"reference",
+                                                                                                  "currency"}) const;
 };
 
 /// Reads a TOML file whose keys are the names of the options. Those of `overrides` extend or replace them.

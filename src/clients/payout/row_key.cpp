@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "csv/number_format.hpp"
 #include "csv/spreadsheet_row.hpp"
 #include "ledger/payment_id.hpp"
 
@@ -10,8 +11,6 @@ namespace proofledger {
 namespace {
 
 constexpr std::string_view number_characters = "0123456789.,' ";
-/// Spreadsheets round longer numbers.
-constexpr size_t exact_digit_count_max = 15;
 
 /// Also true for grouped digits and for dates such as 31.01.2027.
 bool is_unsigned_number(std::string_view text) {
@@ -91,6 +90,10 @@ Status check_row_key(std::string_view key) {
   return {};
 }
 
+Error make_duplicate_error(const std::string& key, uint64_t first_line_number) {
+  return {"id_duplicate", fmt::format("id {:?} is also on line {}", key, first_line_number)};
+}
+
 Result<KeyTemplate> KeyTemplate::parse_text(std::string_view text) {
   const auto make_template_error = [&](std::string_view cause) {
     return make_error("usage_invalid", "--id {:?} {}, as in 'salary-{{Period}}/{{Employee}}'", std::string(text),
@@ -116,7 +119,7 @@ Result<KeyTemplate> KeyTemplate::parse_text(std::string_view text) {
   return KeyTemplate(std::move(columns), std::move(literals));
 }
 
-Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fields) const {
+Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fields, bool allows_long_numbers) const {
   std::string key = literals_.front();
   for (size_t index = 0; index < columns_.size(); ++index) {
     std::string_view field = fields[index];
@@ -136,7 +139,7 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
     // A spreadsheet drops leading zeros, and the file must have the same ids afterwards.
     if (has_only_digits(field)) {
       field.remove_prefix(std::min(field.find_first_not_of('0'), field.size() - 1));
-      if (field.size() > exact_digit_count_max)
+      if (field.size() > spreadsheet_digit_count && !allows_long_numbers)
         return make_field_error("has over 15 digits, which a spreadsheet rounds; add a letter to it");
     }
     const size_t field_offset = key.size();

@@ -37,7 +37,9 @@ Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutP
   const CsvFormat format{.required = {names->at("recipient"), names->at("amount")},
                          .ignores_all_other_columns = true,
                          .controlled_key_index = 0,
-                         .encoding = profile.encoding};
+                         .encoding = profile.encoding,
+                         .amount_index = 1,
+                         .sheet_name = profile.sheet_name};
 
   // The copy is UTF-8, and the mark takes precedence over the profile's encoding.
   std::string output(profile.encoding.empty() ? "" : utf8_byte_order_mark);

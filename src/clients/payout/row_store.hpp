@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "chain/block_header.hpp"
+#include "iso20022/credit_transfers.hpp"
 #include "ledger/transaction_format.hpp"
 #include "runtime/file_system.hpp"
 
@@ -41,6 +42,8 @@ struct PayoutRow {
   std::string amount_text;
   std::string reference_text;
   PayoutRowResult result;
+  /// Empty unless the file is a pain.001.
+  CreditTransferIds message_ids;
 };
 
 inline Bytes encode_row_transfer(const Transfer& transfer) {

@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "csv/csv_reader.hpp"
+#include "csv/number_format.hpp"
 #include "csv/record_parser.hpp"
 #include "ledger/amount.hpp"
 
@@ -110,7 +111,15 @@ Result<std::string> AmountParser::extract_number(std::string_view text) const {
   return number;
 }
 
+Result<Amount> AmountParser::read_numeric_cell(std::string_view text) const {
+  // A point, or the end, follows the integer part.
+  if (std::min(text.find_first_not_of(digits), text.size()) + currency_.decimal_count > spreadsheet_digit_count)
+    return make_amount_error(text, "may have lost digits, since a spreadsheet keeps 15; enter it as text");
+  return read_amount(text.substr(std::min(text.find_first_not_of(numeric_cell_marker), text.size())), '.').amount;
+}
+
 AmountReading AmountParser::read_amount(std::string_view text, char decimal_separator) const {
+  if (text.starts_with(numeric_cell_marker)) return {read_numeric_cell(text.substr(1)), true};
   const Result<std::string> number = extract_number(text);
   if (!number) return {tl::unexpected(number.error())};
   const size_t point_offset = std::min(number->find(decimal_separator), number->size());

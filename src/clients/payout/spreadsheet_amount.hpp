@@ -24,7 +24,8 @@ class AmountParser {
   explicit AmountParser(const Currency& currency);
 
   /// `decimal_separator` is '.' or ','. Digits may be grouped by the other of the two, by spaces or by apostrophes, and
-  /// the currency's code or symbol may precede or follow them. Never rounds.
+  /// the currency's code or symbol may precede or follow them. Never rounds. After numeric_cell_marker, the separator
+  /// is a point.
   AmountReading read_amount(std::string_view text, char decimal_separator) const;
   /// Fails with "currency_mismatch" unless the field of a currency column is empty, or the code or a symbol.
   Status check_currency(std::string_view field) const;
@@ -32,6 +33,7 @@ class AmountParser {
  private:
   bool names_currency(std::string_view text) const;
   Result<std::string> extract_number(std::string_view text) const;
+  Result<Amount> read_numeric_cell(std::string_view text) const;
 
   Currency currency_;
   std::vector<std::string> symbols_;

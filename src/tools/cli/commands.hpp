@@ -27,6 +27,7 @@ void add_freezing_commands(CommandLine& command_line, CLI::App& wallet_group);
 void add_payout_command(CommandLine& command_line);
 void add_key_commands(CommandLine& command_line);
 void add_wallet_commands(CommandLine& command_line);
+void add_bulk_opening_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_entry_count_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_statement_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_payment_key_commands(CommandLine& command_line, CLI::App& wallet_group);

@@ -5,13 +5,17 @@
 #include "cli/invalid_rows.hpp"
 #include "cli/payout_input_options.hpp"
 #include "cli/progress_bar.hpp"
+#include "cli/time_text.hpp"
+#include "csv/file_kind.hpp"
 #include "files/output_file.hpp"
+#include "iso20022/iso_values.hpp"
 #include "ledger/amount.hpp"
 #include "payout/payout.hpp"
 #include "payout/payout_results.hpp"
 #include "payout/recipient_check.hpp"
 #include "payout/row_numbering.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "payout/status_report.hpp"
 
 namespace proofledger {
 namespace {
@@ -30,11 +34,18 @@ struct PayoutCommandOptions {
   std::string total;
   bool is_dry_run = false;
   PayoutOptions payout;
+  std::filesystem::path status_report_file;
+  bool ignores_execution_date = false;
 };
 
 /// CLI11 would also require them of the subcommand add-ids.
-Status check_required_options(const CLI::App& command) {
+Status check_required_options(const CLI::App& command, const std::filesystem::path& file) {
   std::vector<std::string> names{"file", "--from", "--currency", "--count", "--total", "--results"};
+  if (detect_file_kind(file) == FileKind::xml) {
+    names = {"--from", "--results"};
+  } else if (command.count("--status-report") != 0) {
+    return make_error(usage_error_code, "--status-report answers a pain.001, but {} is no XML file", file.string());
+  }
   if (command.count("--dry-run") != 0) names.pop_back();
   std::erase_if(names, [&](const std::string& name) { return command.count(name) != 0; });
   if (names.empty()) return {};
@@ -56,11 +67,11 @@ Status check_mode(const WalletSession& session) {
 Result<PayoutFile> load_file(const PayoutCommandOptions& options, const PayoutProfile& profile,
                              const WalletSession& session, RowErrors& errors) {
   const Currency& currency = session.state.currency;
-  if (!boost::iequals(options.currency, get_currency_code(currency))) {
+  if (!options.currency.empty() && !boost::iequals(options.currency, get_currency_code(currency))) {
     return make_error("currency_mismatch", "--currency is {}, but wallet {} has {}", quote_field(options.currency),
                       session.wallet.get_id(), get_currency_code(currency));
   }
-  const Result<Amount> total_amount = parse_amount(options.total, currency.decimal_count);
+  const Result<Amount> total_amount = options.total.empty() ? 0 : parse_amount(options.total, currency.decimal_count);
   if (!total_amount) return make_error(usage_error_code, "--total: {}", total_amount.error().message);
   Result<PayoutFile> file = read_payout_file({.profile = profile,
                                               .currency = currency,
@@ -68,7 +79,9 @@ Result<PayoutFile> load_file(const PayoutCommandOptions& options, const PayoutPr
                                               .total_amount = *total_amount,
                                               .chain_id = session.client->get_chain().chain_id,
                                               .sender = session.wallet.get_id(),
-                                              .account_count = session.state.account_count},
+                                              .account_count = session.state.account_count,
+                                              .is_count_declared = options.row_count != 0,
+                                              .is_total_declared = !options.total.empty()},
                                              errors);
   PROOFLEDGER_RETURN_IF_ERROR(file);
   const Result<bool> is_checked = check_recipient_currencies(*session.client, *file, session.state, errors);
@@ -88,6 +101,21 @@ Status check_funds(const WalletSession& session, Amount due_amount) {
   return make_error("insufficient_funds", "wallet {} has {} {}, but the unpaid rows need {}", session.wallet.get_id(),
                     session.format_amount(account.get_available_balance()), get_currency_code(session.state.currency),
                     session.format_amount(due_amount));
+}
+
+/// The ledger schedules nothing, so a payout would be early.
+Status check_execution_date(const PayoutCommandOptions& options, const PayoutFile& file, const PayoutPlan& plan) {
+  if (!file.message || options.ignores_execution_date || plan.due_row_count == 0) return {};
+  if (file.message->execution_time <= static_cast<int64_t>(get_unix_time_ms() / 1000)) return {};
+  return make_error("not_due", "ReqdExctnDt is {}; run the payout then, or give --ignore-execution-date to pay now",
+                    file.message->execution_date);
+}
+
+Status write_reports(const PayoutCommandOptions& options, const PayoutFile& file) {
+  PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.payout.results_file, file));
+  if (options.status_report_file.empty()) return {};
+  return write_status_report(options.status_report_file, file, generate_message_id(),
+                             format_utc_time(get_unix_time_ms()));
 }
 
 Status check_failures(const PayoutFile& file, const PayoutTotals& totals) {
@@ -148,15 +176,18 @@ Status run_payout(const PayoutCommandOptions& command_options, const WalletSessi
     if (outcomes.erase("unknown") != 0) outcomes["unpaid"] = plan->due_row_count;
     summary["balance"] = session.format_amount(session.state.account.balance);
     summary["has_sufficient_funds"] = plan->due_amount <= session.state.account.get_available_balance();
-    return check_funds(session, plan->due_amount);
+    return check_funds(session, plan->due_amount).and_then([&] {
+      return check_execution_date(command_options, file, *plan);
+    });
   }
+  PROOFLEDGER_RETURN_IF_ERROR(check_execution_date(command_options, file, *plan));
   PROOFLEDGER_RETURN_IF_ERROR(check_funds(session, plan->due_amount));
   PROOFLEDGER_RETURN_IF_ERROR(cancel_removed_rows(payer, *plan));
   if (plan->due_row_count != 0 && is_replaceable_file(options.results_file))
     PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.results_file, file));
   const Status status = pay_rows(payer, file, *plan);
   const PayoutTotals totals = add_totals(session, file, *plan, summary);
-  if (const Status written = write_payout_results(options.results_file, file); !written)
+  if (const Status written = write_reports(command_options, file); !written)
     return make_error(written.error().code, "{}; repeat the command to write it, which pays no row twice",
                       written.error().message);
   return status.and_then([&] { return check_failures(file, totals); });
@@ -169,6 +200,13 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   if (!options.is_dry_run || !payout.results_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(
         check_output_file(payout.results_file, {options.input.file, options.input.profile_file}));
+  if (const std::filesystem::path& report_file = options.status_report_file; !report_file.empty()) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_output_file(report_file, {options.input.file, options.input.profile_file}));
+    namespace fs = std::filesystem;
+    if (!payout.results_file.empty() &&
+        fs::weakly_canonical(fs::absolute(report_file)) == fs::weakly_canonical(fs::absolute(payout.results_file)))
+      return make_error(usage_error_code, "--status-report and --results both name {}", report_file.string());
+  }
   PayerOptions payer_options;
   if (!options.is_dry_run) {
     const Result<KeySeed> key_seed = load_wallet_key(options.wallet);
@@ -233,7 +271,7 @@ void add_add_ids_command(CommandLine& command_line, CLI::App& parent) {
   const auto options = std::make_shared<AddIdsOptions>();
   CLI::App& command = command_line.add_command(parent, "add-ids", "Copy a file, with a new column of numbered ids",
                                                [options] { return run_add_ids_command(*options); });
-  add_input_options(command, options->input, "CSV with the columns recipient and amount");
+  add_input_options(command, options->input, "CSV or xlsx with the columns recipient and amount");
   command.get_option("file")->required();
   command.add_option("--prefix", options->prefix, "Unique to this file, such as payroll-2027-01-")
       ->required()
@@ -246,14 +284,15 @@ void add_add_ids_command(CommandLine& command_line, CLI::App& parent) {
 void add_payout_command(CommandLine& command_line) {
   const auto options = std::make_shared<PayoutCommandOptions>();
   CLI::App& root = command_line.get_root();
-  CLI::App& command =
-      command_line.add_command(root, "payout", "Pay each row of a CSV file exactly once", [options, &root] {
-        return check_required_options(*root.get_subcommand("payout")).and_then([&] {
+  CLI::App& command = command_line.add_command(
+      root, "payout", "Pay each row of a CSV, xlsx or pain.001 file exactly once", [options, &root] {
+        return check_required_options(*root.get_subcommand("payout"), options->input.file).and_then([&] {
           return run_payout_command(*options);
         });
       });
   add_input_options(command, options->input,
-                    "Required. CSV with the columns id, recipient and amount, and optionally reference and currency");
+                    "Required. A pain.001, which needs no --currency, --count or --total; or CSV or xlsx with the "
+                    "columns id, recipient and amount, and optionally reference and currency");
   add_wallet_options(command, options->wallet, "--from", "Required. Sender's id or address");
   command.get_option("--from")->required(false);
   add_signing_options(command, options->wallet);
@@ -265,6 +304,10 @@ void add_payout_command(CommandLine& command_line) {
       ->type_name("DECIMAL");
   command.add_flag("--dry-run", options->is_dry_run, "Check the file, its ids and the funds; send and write nothing");
   add_run_options(command, options->payout);
+  command
+      .add_option("--status-report", options->status_report_file, "Also write the outcomes of a pain.001 as pain.002")
+      ->type_name("XML");
+  command.add_flag("--ignore-execution-date", options->ignores_execution_date, "Pay a pain.001 before its ReqdExctnDt");
   add_format_options(command, options->input.profile);
   add_add_ids_command(command_line, command);
 }

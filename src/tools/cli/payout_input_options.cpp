@@ -2,25 +2,29 @@
 
 namespace proofledger {
 
-void add_column_options(CLI::App& command, ProfileOptions& options) {
-  command
-      .add_option("--column", options.profile.column_assignments,
-                  "The header name of the id, recipient, amount, reference or currency")
+void add_column_options(CLI::App& command, ProfileOptions& options, const std::string& roles) {
+  command.add_option("--column", options.profile.column_assignments, "The header name of the " + roles)
       ->allow_extra_args(false)
       ->type_name("ROLE=NAME");
   command
       .add_option("--encoding", options.profile.encoding, "Such as windows-1252, if the file is not UTF-8 or UTF-16")
       ->type_name("NAME");
+  command.add_option("--sheet", options.profile.sheet_name, "The workbook's sheet, if several have the header")
+      ->type_name("NAME");
   command.add_option("--profile", options.profile_file, "TOML with the options that describe a source's files")
       ->type_name("FILE");
 }
 
-void add_format_options(CLI::App& command, PayoutProfile& profile) {
-  command.add_option("--ignore-column", profile.ignored_columns, "This column does not affect any payment")
+void add_row_id_options(CLI::App& command, PayoutProfile& profile) {
+  command.add_option("--ignore-column", profile.ignored_columns, "This column does not affect any row")
       ->allow_extra_args(false)
       ->type_name("NAME");
   command.add_option("--id", profile.id_template, "Builds each id from columns, as in 'salary-{Period}/{Employee}'")
       ->type_name("TEMPLATE");
+}
+
+void add_format_options(CLI::App& command, PayoutProfile& profile) {
+  add_row_id_options(command, profile);
   command.add_flag("--plain-ids", profile.allows_plain_ids, "Accept recipients without a checksum");
   command.add_option("--decimal-separator", profile.decimal_separator, "Needed only if both match --total")
       ->check(CLI::IsMember({"point", "comma"}));

@@ -16,9 +16,12 @@ struct ProfileOptions {
   }
 };
 
-/// Adds --column, --encoding and --profile.
-void add_column_options(CLI::App& command, ProfileOptions& options);
-/// Adds --ignore-column, --id, --plain-ids and --decimal-separator.
+/// Adds --column, --encoding, --sheet and --profile.
+void add_column_options(CLI::App& command, ProfileOptions& options,
+                        const std::string& roles = "id, recipient, amount, reference or currency");
+/// Adds --ignore-column and --id.
+void add_row_id_options(CLI::App& command, PayoutProfile& profile);
+/// Adds those two, --plain-ids and --decimal-separator.
 void add_format_options(CLI::App& command, PayoutProfile& profile);
 
 }  // namespace proofledger

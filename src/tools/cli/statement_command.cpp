@@ -1,9 +1,13 @@
 #include "api/utc_time.hpp"
+#include "cli/bank_statement_file.hpp"
 #include "cli/commands.hpp"
+#include "cli/integer_option.hpp"
 #include "cli/result_file.hpp"
 #include "cli/stale_option.hpp"
 #include "cli/statement_rows.hpp"
+#include "cli/time_text.hpp"
 #include "cli/wallet_session.hpp"
+#include "client/signing.hpp"
 #include "csv/csv_reader.hpp"
 #include "csv/spreadsheet_row.hpp"
 #include "files/output_file.hpp"
@@ -24,6 +28,7 @@ constexpr std::chrono::nanoseconds page_duration_target = 1s;
 constexpr uint64_t day_ms = 86'400'000;
 
 using EntryHandler = std::function<Status(const StatementEntry&)>;
+using PageHandler = std::function<Status(const StatementAnswer&)>;
 
 struct StatementOptions {
   WalletOptions wallet;
@@ -32,6 +37,9 @@ struct StatementOptions {
   std::string end;
   std::string end_option;
   std::filesystem::path csv_file;
+  std::filesystem::path camt_file;
+  uint32_t camt_version = 8;
+  std::vector<std::filesystem::path> payout_results_files;
   std::filesystem::path opening_proof_file;
   std::filesystem::path closing_proof_file;
 };
@@ -89,8 +97,9 @@ Status prove_completeness(Client& client, CompletenessCheck& check) {
   return check.check_completeness();
 }
 
-/// Passes each checked entry to `on_entry`, and returns the summary.
-Result<boost::json::object> read_statement(const StatementSource& source, const EntryHandler& on_entry) {
+/// Passes each checked entry to `on_entry`, after any call of `on_first_page`, and returns the summary.
+Result<boost::json::object> read_statement(const StatementSource& source, const EntryHandler& on_entry,
+                                           const PageHandler& on_first_page = {}) {
   const WalletSession& session = source.session;
   StatementQuery query = source.query;
   StatementCheck check(query.account_id);
@@ -104,6 +113,7 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
     PROOFLEDGER_RETURN_IF_ERROR(page);
     query.entry_count_max = choose_page_size(query.entry_count_max, std::chrono::steady_clock::now() - start_time);
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
+    if (on_first_page && !query.cursor) PROOFLEDGER_RETURN_IF_ERROR(on_first_page(*page));
     for (const StatementEntry& entry : page->entries) {
       if (completeness) completeness->add_entry(entry.entry);
       PROOFLEDGER_RETURN_IF_ERROR(on_entry(entry));
@@ -170,6 +180,63 @@ Result<CommandOutput> write_csv_statement(const StatementSource& source, const s
   return status.map([&] { return std::move(output); });
 }
 
+Result<uint64_t> fetch_block_time(const WalletSession& session, Height height) {
+  if (height == session.state.height) return session.state.proof->finality.headers.front().timestamp_ms;
+  return session.client->fetch_header(std::max<Height>(height, 1)).map([](const BlockHeader& header) {
+    return header.timestamp_ms;
+  });
+}
+
+/// The period is that of the query's times, where the chain has reached them, and otherwise that of the blocks.
+Result<BankStatementHeader> make_camt_header(const StatementSource& source, const StatementAnswer& page,
+                                             uint32_t version) {
+  const auto find_time = [](const std::optional<RangeBound>& bound) {
+    return bound && bound->unit == RangeBound::Unit::time_ms ? std::optional(bound->value) : std::nullopt;
+  };
+  const std::optional<uint64_t> start_ms = find_time(source.query.from);
+  const std::optional<uint64_t> end_ms = page.is_closed ? find_time(source.query.to) : std::nullopt;
+  const Result<uint64_t> last_time_ms =
+      end_ms ? std::max<uint64_t>(*end_ms, 1) - 1 : fetch_block_time(source.session, page.last_height);
+  PROOFLEDGER_RETURN_IF_ERROR(last_time_ms);
+  const Result<uint64_t> first_time_ms =
+      start_ms ? *start_ms : fetch_block_time(source.session, std::min(page.first_height, page.last_height));
+  PROOFLEDGER_RETURN_IF_ERROR(first_time_ms);
+  return BankStatementHeader{
+      .version = version,
+      .message_id = generate_message_id(),
+      .statement_id = fmt::format("{}-{}-{}", source.query.account_id, page.first_height, page.last_height),
+      .creation_time = format_utc_time(get_unix_time_ms()),
+      .account_id = source.query.account_id,
+      .currency = source.session.state.currency,
+      .first_time = format_utc_time(std::min(*first_time_ms, *last_time_ms)),
+      .last_time = format_utc_time(*last_time_ms),
+      .opening_balance = page.opening_balance,
+      .closing_balance = page.closing_balance};
+}
+
+Result<CommandOutput> write_camt_statement(const StatementSource& source, const StatementOptions& options) {
+  const Result<PayoutTexts> texts =
+      PayoutTexts::load_files(options.payout_results_files, source.session.client->get_chain().chain_id);
+  PROOFLEDGER_RETURN_IF_ERROR(texts);
+  CommandOutput output;
+  const Status status = write_output_file(options.camt_file, [&](std::ostream& file) {
+    std::optional<BankStatementWriter> writer;
+    const auto write_header = [&](const StatementAnswer& page) {
+      return make_camt_header(source, page, options.camt_version).and_then([&](const BankStatementHeader& header) {
+        return writer.emplace(file, header).write_header();
+      });
+    };
+    const auto write_entry = [&](const StatementEntry& entry) {
+      return write_booked_entries(*writer, source.formatter, *texts, source.session.state.currency, entry);
+    };
+    return read_statement(source, write_entry, write_header).map([&](const boost::json::object& summary) {
+      writer->finish_statement();
+      output.json = summary;
+    });
+  });
+  return status.map([&] { return std::move(output); });
+}
+
 Result<CommandOutput> print_statement(const StatementSource& source, bool prints_json) {
   std::vector<StatementRow> rows(1);
   std::ranges::copy(statement_column_names, rows.front().begin());
@@ -219,6 +286,11 @@ Result<CommandOutput> run_statement(const StatementOptions& options, bool prints
   PROOFLEDGER_RETURN_IF_ERROR(end);
   if (!options.csv_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.csv_file, {options.opening_proof_file}));
+  if (!options.camt_file.empty()) {
+    std::vector<std::filesystem::path> input_files = options.payout_results_files;
+    input_files.push_back(options.opening_proof_file);
+    PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.camt_file, input_files));
+  }
   if (!options.closing_proof_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.closing_proof_file));
   const Result<WalletSession> session = open_wallet(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(session);
@@ -235,8 +307,9 @@ Result<CommandOutput> run_statement(const StatementOptions& options, bool prints
   if (!*from && account_id >= session->client->get_chain().genesis.account_count) source.proven_opening_balance = 0;
   if (!options.opening_proof_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(apply_opening_proof(options.opening_proof_file, source));
-  Result<CommandOutput> output =
-      options.csv_file.empty() ? print_statement(source, prints_json) : write_csv_statement(source, options.csv_file);
+  Result<CommandOutput> output = !options.camt_file.empty() ? write_camt_statement(source, options)
+                                 : options.csv_file.empty() ? print_statement(source, prints_json)
+                                                            : write_csv_statement(source, options.csv_file);
   if (output && !options.closing_proof_file.empty()) {
     PROOFLEDGER_RETURN_IF_ERROR(
         write_result_file(options.closing_proof_file,
@@ -275,6 +348,18 @@ void add_statement_command(CommandLine& command_line, CLI::App& wallet_group) {
   }
   command.add_option("--csv", options->csv_file, "Write the entries to this file, and print only the balances")
       ->type_name("FILE");
+  command.add_option("--camt", options->camt_file, "Write the debits and credits as ISO 20022 camt.053 instead")
+      ->excludes("--csv")
+      ->type_name("XML");
+  command.add_option("--camt-version", options->camt_version, "camt.053.001.02, or by default camt.053.001.08")
+      ->transform(make_decimal_range(2, 8))
+      ->check(CLI::IsMember({2, 8}))
+      ->needs("--camt");
+  command
+      .add_option("--payout-results", options->payout_results_files,
+                  "Adds a payout's ids and full references to --camt")
+      ->needs("--camt")
+      ->type_name("CSV");
 }
 
 }  // namespace proofledger

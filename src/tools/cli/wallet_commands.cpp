@@ -79,12 +79,8 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
                         .failure_message = "no wallet was opened"};
   if (const Status status = connection->make_wallet(plan.sender, *seed).check_key(state->account); !status) {
     plan.refusal = status.error();
-  } else if (!state->account.is_registrar) {
-    plan.refusal = {"not_registrar", fmt::format("wallet {} is not a registrar", plan.sender)};
-  } else if (answer->proof.registry.are_openings_suspended()) {
-    plan.refusal = {"account_limit_reached",
-                    "a restore has suspended openings, so that no lost address gets a new owner. Governance resumes "
-                    "them with a recovery that has --highest-wallet-id"};
+  } else if (const Status role = check_opening_role(plan.sender, state->account, answer->proof.registry); !role) {
+    plan.refusal = role.error();
   }
   Result<CommandOutput> output = run_operation(options.operation, *connection, plan);
   if (!output || !output->is_success) return output;
@@ -262,6 +258,7 @@ void add_cancellation_command(CommandLine& command_line, CLI::App& group) {
 void add_wallet_commands(CommandLine& command_line) {
   CLI::App& group = command_line.add_group("wallet", "Open and inspect wallets");
   add_opening_command(command_line, group);
+  add_bulk_opening_command(command_line, group);
   const auto options = std::make_shared<WalletOptions>();
   add_wallet_options(add_read_command(command_line, group, "balance",
                                       "Print the final balance, from a verified proof, and the pending one",

@@ -110,6 +110,14 @@ Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned
   return session;
 }
 
+Status check_opening_role(AccountId account_id, const Account& account, const Registry& registry) {
+  if (!account.is_registrar) return make_error("not_registrar", "wallet {} is not a registrar", account_id);
+  if (!registry.are_openings_suspended()) return {};
+  return make_error("account_limit_reached",
+                    "a restore has suspended openings, so that no lost address gets a new owner. Governance resumes "
+                    "them with a recovery that has --highest-wallet-id");
+}
+
 Status check_output_file(const std::filesystem::path& path, const std::vector<std::filesystem::path>& input_files) {
   std::error_code ignored_error;
   const bool is_input = std::ranges::any_of(input_files, [&](const std::filesystem::path& input_file) {

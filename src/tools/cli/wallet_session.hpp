@@ -57,6 +57,9 @@ Result<WalletSession> open_wallet(const WalletOptions& options, const std::optio
 /// Also loads the key, and checks that it is the account's.
 Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned network_thread_count = 0);
 
+/// Fails with the outcome that an opening by this wallet would have.
+Status check_opening_role(AccountId account_id, const Account& account, const Registry& registry);
+
 /// Like check_result_file(), and refuses to overwrite one of `input_files` or a key file.
 Status check_output_file(const std::filesystem::path& path, const std::vector<std::filesystem::path>& input_files = {});
 

@@ -14,9 +14,9 @@ def make_plan_test(name):
 
 
 MUTATIONS = [
-    Mutation("payout-count-is-declared", FILE, "row_count == options_.row_count && ", "",
+    Mutation("payout-count-is-declared", FILE, "row_count == declared.row_count && ", "",
              make_file_test("RefusesAnotherCountOrTotal")),
-    Mutation("payout-total-is-declared", FILE, " && total == options_.total_amount", "",
+    Mutation("payout-total-is-declared", FILE, " && total == declared.total_amount", "",
              make_file_test("RefusesAMalformedRowThatEqualsAnOrdinaryOne")),
     Mutation("payout-ids-are-unique", FILE, "if (first_indexes.empty()) return;", "if (errors_.get_status()) return;",
              make_file_test("RefusesARepeatedIdAcrossChunks")),

@@ -1,0 +1,44 @@
+#pragma once
+
+// Turns the numbers of a workbook into the text that its CSV export would have, or says why that is unsafe.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace proofledger {
+
+/// A spreadsheet keeps this many significant digits.
+inline constexpr size_t spreadsheet_digit_count = 15;
+
+enum class CellKind : uint8_t {
+  text,
+  /// A decimal with a point and no grouping.
+  number,
+  /// A number, a space, and the literal text of its format, such as a currency symbol.
+  labelled_number,
+  // No row may read these.
+  rounded_number,
+  localized_date,
+  error_value,
+  uncomputed_formula,
+};
+
+struct NumberFormat {
+  enum class Kind : uint8_t { number, iso_date, iso_month, other_date };
+
+  Kind kind = Kind::number;
+  /// What a positive number is shown with, such as "€" or "%".
+  std::string label;
+  /// For a format such as "00000".
+  size_t padded_digit_count = 0;
+};
+
+NumberFormat parse_number_format(std::string_view code);
+/// For a format id that the workbook does not define.
+NumberFormat get_builtin_number_format(uint64_t id);
+
+/// Sets `text` to `value`, rounded to the digits that a spreadsheet keeps: 0.1 + 0.2 is 0.3. `value` must be finite.
+CellKind format_cell_number(double value, const NumberFormat& format, bool counts_days_from_1904, std::string& text);
+
+}  // namespace proofledger

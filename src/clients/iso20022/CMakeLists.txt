@@ -1,0 +1,1 @@
+add_module(iso20022 proofledger_csv proofledger_ledger)

@@ -1,0 +1,1 @@
+add_module(xml proofledger_base PkgConfig::expat)
