@@ -32,7 +32,9 @@ std::vector<BlockKey> get_sorted_keys(const Blocks& blocks) {
 
 /// Returns the error code, or "ok". A block that is returned must be exact.
 std::string verify_block(const BlockStore& store, const OrderedBlockPtr& expected) {
+  const bool has_intact_record = store.has_intact_record(expected->block->get_key());
   const auto ordered = store.read_block(expected->block->get_key());
+  EXPECT_EQ(has_intact_record, ordered.has_value());
   EXPECT_TRUE(!ordered || encode(*ordered) == encode(expected));
   return get_error_code(ordered);
 }

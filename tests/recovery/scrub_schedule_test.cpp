@@ -31,7 +31,10 @@ class ScrubScheduleTest : public testing::Test {
 
   std::optional<Height> read_block() {
     const auto height = schedule->take_height(0, last_height);
-    if (height) schedule->handle_read(header);
+    if (!height) return std::nullopt;
+    const bool is_hashed = schedule->is_hash_due();
+    hashed_count += is_hashed ? 1 : 0;
+    schedule->handle_read(header, is_hashed);
     return height;
   }
 
@@ -56,6 +59,7 @@ class ScrubScheduleTest : public testing::Test {
   std::optional<ScrubSchedule> schedule;
   Height last_height = 1000;
   HeightSet missing_heights;
+  size_t hashed_count = 0;
 };
 
 TEST_F(ScrubScheduleTest, ReadsOfARestartDoNotGrowWithTheHistory) {
@@ -110,6 +114,18 @@ TEST_F(ScrubScheduleTest, OutpacesEveryRateOfFinalization) {
   for (const Height block_rate : {0, 20, 60, 100}) {
     EXPECT_NEAR(static_cast<double>(run_holder(60s, block_rate).size()), 60.0 * static_cast<double>(block_rate + 10),
                 20);
+  }
+}
+
+TEST_F(ScrubScheduleTest, HashesAllBlocksOfAStartAndThenOnlyAtTheBaseRate) {
+  last_height = 100'000;
+  const size_t start_count = restart_holder().size();
+  EXPECT_EQ(hashed_count, start_count);
+  run_holder(10s);
+  for (const Height block_rate : {0, 100}) {
+    hashed_count = 0;
+    run_holder(60s, block_rate);
+    EXPECT_NEAR(static_cast<double>(hashed_count), 600, 20);
   }
 }
 

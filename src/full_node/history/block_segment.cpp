@@ -163,6 +163,13 @@ Result<OrderedBlockPtr> BlockSegment::read_block(const BlockKey& key) const try 
   return make_error("io_error", "{}", error.what());
 }
 
+bool BlockSegment::has_intact_record(const BlockKey& key) const try {
+  const auto record = find_offset(key).and_then([&](uint64_t offset) { return block_log_.read_record(offset); });
+  return record && Reader(record->payload).read<BlockRecordPrefix>().key == key;
+} catch (const IoError&) {
+  return false;
+}
+
 bool BlockSegment::has_block(const BlockKey& key) const {
   const std::lock_guard lock(offsets_mutex_);
   return offsets_.contains(key);

@@ -36,6 +36,7 @@ class BlockSegment {
   /// Makes the next reads of the blocks of the last append_blocks() go to the disk. Needs the same exclusion.
   void evict_last_append() { block_log_.evict_from_cache(last_append_offset_); }
   Result<OrderedBlockPtr> read_block(const BlockKey& key) const;
+  bool has_intact_record(const BlockKey& key) const;
   Result<std::vector<Transaction>> read_transactions(const BlockKey& key, uint32_t begin, uint32_t end) const;
   bool has_block(const BlockKey& key) const;
   /// Returns false if another process has deleted or replaced the block file.

@@ -98,6 +98,11 @@ class SegmentedBlockStore final : public BlockStore {
     return block;
   }
 
+  bool has_intact_record(const BlockKey& key) const override {
+    const auto segment = segments_.find_segment(key.height, "not_found");
+    return segment && (*segment)->has_intact_record(key) && !has_failed_read(key);
+  }
+
   Result<std::vector<Transaction>> read_transactions(const BlockKey& key, uint32_t begin, uint32_t end) const override {
     return segments_.find_segment(key.height, "not_found").and_then([&](const auto& segment) {
       return segment->read_transactions(key, begin, end);
@@ -132,6 +137,11 @@ class SegmentedBlockStore final : public BlockStore {
   }
 
  private:
+  bool has_failed_read(const BlockKey& key) const {
+    const std::lock_guard lock(failure_mutex_);
+    return corrupt_keys_.contains(key) || unreadable_keys_.contains(key);
+  }
+
   bool needs_verification(std::span<const OrderedBlockPtr> blocks) const {
     const std::lock_guard lock(failure_mutex_);
     return !unreadable_keys_.empty() || std::ranges::any_of(blocks, [this](const OrderedBlockPtr& ordered) {

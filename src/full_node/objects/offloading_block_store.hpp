@@ -45,6 +45,7 @@ class OffloadingBlockStore final : public BlockStore {
   }
   void remove_segment(Height height) override { local_.remove_segment(height); }
   Result<OrderedBlockPtr> read_block(const BlockKey& key) const override { return local_.read_block(key); }
+  bool has_intact_record(const BlockKey& key) const override { return local_.has_intact_record(key); }
   Result<std::vector<Transaction>> read_transactions(const BlockKey& key, uint32_t begin, uint32_t end) const override {
     return local_.read_transactions(key, begin, end);
   }

@@ -194,19 +194,27 @@ void HistoryCursor::update_slot(Height height, Slot& slot) {
 
 void HistoryCursor::read_block(Height height, Slot& slot) {
   slot.state = Slot::State::in_job;
+  const bool is_scrubbed = height <= queued_height_;
+  const bool needs_hash = !is_scrubbed || scrub_schedule_.is_hash_due();
+  // The block is null if it is intact and was only scrubbed, so that the protocol thread need not free it.
   using Content = Result<std::pair<BlockHeader, Result<OrderedBlockPtr>>>;
   run_job(
       queue_,
-      [this, height]() -> Content {
+      [this, height, is_scrubbed, needs_hash]() -> Content {
         return context_.header_store.read_header(height).map([&](const BlockHeader& header) {
-          return std::pair(header, context_.block_store.fetch_block({height, header.ordering_id}, 1));
+          const BlockKey key{height, header.ordering_id};
+          Result<OrderedBlockPtr> block;
+          if (needs_hash || !context_.block_store.has_intact_record(key))
+            block = context_.block_store.fetch_block(key, 1);
+          if (block && is_scrubbed) block->reset();
+          return std::pair(header, std::move(block));
         });
       },
-      [this, height, &slot](const Content& content) {
+      [this, height, needs_hash, &slot](const Content& content) {
         context_.holder.request_update();
         if (content && content->second) {
           slot.header = content->first;
-          return handle_block(slot, (*content->second)->block);
+          return handle_block(slot, *content->second, needs_hash);
         }
         if (content && content->second.error().code != "not_found") {
           context_.holder.runtime.logger.warn("repairing block {}: {}", height, content->second.error().message);
@@ -218,14 +226,17 @@ void HistoryCursor::read_block(Height height, Slot& slot) {
       });
 }
 
-void HistoryCursor::handle_block(Slot& slot, const BlockPtr& block) {
+void HistoryCursor::handle_block(Slot& slot, const OrderedBlockPtr& ordered, bool is_hashed) {
   slot.state = Slot::State::complete;
   if (slot.header.height <= queued_height_) {
-    scrub_schedule_.handle_read(slot.header);
-  } else if (block->transactions.empty()) {
-    slot.committed = rebuild_block(slot.header, block, {});
+    scrub_schedule_.handle_read(slot.header, is_hashed);
+  } else if (!ordered) {
+    // The index was discarded during the read, so the backfill needs the block.
+    slot.state = Slot::State::unread;
+  } else if (ordered->block->transactions.empty()) {
+    slot.committed = rebuild_block(slot.header, ordered->block, {});
   } else {
-    slot.block = block;
+    slot.block = ordered->block;
     slot.state = Slot::State::fetching_results;
   }
 }

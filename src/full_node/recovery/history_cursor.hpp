@@ -69,7 +69,7 @@ class HistoryCursor {
   ptrdiff_t count_scrub_slots() const { return std::distance(slots_.begin(), slots_.upper_bound(queued_height_)); }
   void update_slot(Height height, Slot& slot);
   void read_block(Height height, Slot& slot);
-  void handle_block(Slot& slot, const BlockPtr& block);
+  void handle_block(Slot& slot, const OrderedBlockPtr& ordered, bool is_hashed);
   void request_results(Height height, Slot& slot);
   void replay_results(Height height, Slot& slot);
   void release_replayer();

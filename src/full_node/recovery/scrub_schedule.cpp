@@ -74,12 +74,16 @@ std::optional<Height> ScrubSchedule::take_height(Height pruned_height, Height la
   return cursor_.take_height(pruned_height, last_height);
 }
 
-void ScrubSchedule::handle_read(const BlockHeader& header) {
+void ScrubSchedule::handle_read(const BlockHeader& header, bool is_hashed) {
   const uint64_t cost = estimate_replay_cost(header);
   unsaved_cost_ += cost;
   if (is_caught_up_) {
-    next_read_time_ = std::max(next_read_time_, runtime_.scheduler.get_time() - burst_duration) +
-                      time_per_transaction * static_cast<int64_t>(cost);
+    const auto charge_cost = [&](TimePoint& next_time) {
+      next_time = std::max(next_time, runtime_.scheduler.get_time() - burst_duration) +
+                  time_per_transaction * static_cast<int64_t>(cost);
+    };
+    charge_cost(next_read_time_);
+    if (is_hashed) charge_cost(next_hash_time_);
   } else {
     overdue_cost_ -= std::min(overdue_cost_, cost);
   }

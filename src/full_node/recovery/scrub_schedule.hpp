@@ -24,8 +24,11 @@ class ScrubSchedule {
   void update(const HeightSet& pending_heights, const HeightSet& missing_heights);
   /// Returns nothing if no block is due. A new pass covers the heights above `pruned_height`, up to `last_height`.
   std::optional<Height> take_height(Height pruned_height, Height last_height);
+  /// Returns true if the next read must hash the block's transactions, and not only verify the checksum of its record.
+  /// That holds for the base rate and for the reads of a start, so the CPU time does not grow with the load.
+  bool is_hash_due() const { return !is_caught_up_ || runtime_.scheduler.get_time() >= next_hash_time_; }
   /// Charges an intact block against the rate. Damaged ones are free.
-  void handle_read(const BlockHeader& header);
+  void handle_read(const BlockHeader& header, bool is_hashed);
   void handle_finalized(const BlockHeader& header);
 
   /// Returns true once no block is overdue from before the start.
@@ -52,6 +55,7 @@ class ScrubSchedule {
   /// The suspect heights in the file, if there is one.
   std::optional<HeightSet> saved_suspect_heights_;
   TimePoint next_read_time_;
+  TimePoint next_hash_time_ = next_read_time_;
   bool is_caught_up_;
   bool may_start_pass_ = false;
   bool has_started_pass_ = false;

@@ -21,6 +21,13 @@ constexpr size_t payload_offset = payload_size_offset + sizeof(uint32_t);
 
 constexpr size_t header_checksum_offset = frame_size - sizeof(uint64_t);
 
+/// The end of a log stays in the page cache.
+constexpr uint64_t cached_size_min = uint64_t{64} << 20;
+/// Evictions start at a multiple of this, because the kernel keeps a large folio that a range covers only in part.
+constexpr uint64_t eviction_size = uint64_t{4} << 20;
+/// Above the size of a snapshot's records, which a restart reads again.
+constexpr size_t evicted_record_size_min = size_t{512} << 10;
+
 template <typename Integer>
 Integer load_integer(ByteSpan bytes, size_t offset) {
   return Reader(bytes.subspan(offset)).read<Integer>();
@@ -171,8 +178,6 @@ uint64_t RecordLog::append_record(ByteSpan payload) {
 // Logs grow by up to 150 MB/s and are rarely read. Recycling their pages is four times cheaper than taking new ones in
 // a virtual machine, and leaves the cache to the index. See journal/decisions/ordering/data-path.md.
 void RecordLog::sync() {
-  constexpr uint64_t cached_size_min = uint64_t{64} << 20;
-  constexpr uint64_t eviction_size = uint64_t{4} << 20;
   file_->sync();
   for (; evicted_size_ + eviction_size + cached_size_min <= end_offset_; evicted_size_ += eviction_size) {
     file_->evict_from_cache(evicted_size_, eviction_size);
@@ -226,6 +231,9 @@ std::optional<Record> RecordLog::try_read_record(uint64_t offset) const {
   if (load_integer<uint64_t>(frames, checksum_offset) != compute_checksum(offset, frames)) return std::nullopt;
 
   const uint64_t end_offset = offset + frames.size();
+  // Scrubbing reads all large records, and would otherwise undo the evictions of sync().
+  if (frames.size() >= evicted_record_size_min && end_offset + cached_size_min <= file_->get_size())
+    file_->evict_from_cache(offset - (offset % eviction_size), (offset % eviction_size) + frames.size());
   for_each_fragment(payload_size, [&](size_t frames_offset, size_t destination_offset, size_t size) {
     std::memmove(&frames[destination_offset], &frames[frames_offset], size);
   });
