@@ -35,6 +35,8 @@ constexpr size_t reserved_count_per_client = 64;
 constexpr Duration priority_interval = 1s;
 constexpr size_t change_key_count_max = 16;
 constexpr Duration release_interval = 5ms;
+/// The cache slots of this many final transactions are loaded together.
+constexpr size_t prefetch_count = 64;
 constexpr uint64_t failing_usage_key = UINT64_MAX;
 constexpr uint64_t anonymous_partner_key = UINT64_MAX;
 
@@ -154,7 +156,7 @@ bool Admission::enqueue_candidate(NodeId client, const Candidate& candidate, uin
 }
 
 bool Admission::needs_id_pages(const Transaction& transaction) const {
-  if (transaction.format == TransactionFormat::version_1) return false;
+  if (!has_id_slots(transaction)) return false;
   const std::shared_ptr<const IdStore> store = dependencies_.host.get_id_store();
   return store->has_pages() && !store->are_pages_cached(list_id_slots({&transaction, 1}));
 }
@@ -242,7 +244,12 @@ bool Admission::try_start_verification(NodeId client, const Candidate& candidate
 void Admission::handle_final_block(const CommittedBlock& committed) {
   final_timestamp_ms_ = committed.header.timestamp_ms;
   // The block's proof covers their signatures.
-  for (const OutcomeRecord& record : committed.outcomes.records) verified_hashes_.insert_hash(record.transaction_hash);
+  const std::span<const OutcomeRecord> records = committed.outcomes.records;
+  for (size_t offset = 0; offset < records.size(); offset += prefetch_count) {
+    const auto group = records.subspan(offset, std::min(prefetch_count, records.size() - offset));
+    for (const OutcomeRecord& record : group) verified_hashes_.prefetch_slot(record.transaction_hash);
+    for (const OutcomeRecord& record : group) verified_hashes_.insert_hash(record.transaction_hash);
+  }
 }
 
 void Admission::add_status(NodeStatus& status) const {
@@ -313,6 +320,7 @@ void Admission::submit_verification(std::vector<ClientBatch> batches) {
       size_t weight = 0;
       for (const Candidate& candidate : batch.candidates) weight += candidate.get_weight();
       queue->finish_batch(client, weight);
+      for (const Candidate& candidate : batch.candidates) verified_hashes_.prefetch_slot(candidate.hash);
       for (size_t index = 0; index < batch.candidates.size(); ++index) {
         if (!batch.refusal_reasons[index]) verified_hashes_.insert_hash(batch.candidates[index].hash);
       }
@@ -401,10 +409,10 @@ void Admission::accept_candidate(NodeId client, const Candidate& candidate, size
     return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::nonce_ranges_full);
   }
   if (delivery_.subscribe_to_unused_key(client, candidate.get_submitted(), candidate.reports_pending,
-                                        accepted.weight < lane_capacity)) {
+                                        accepted.weight < lane_capacity, accepted.time)) {
     accepted.transactions.push_back(candidate.transaction);
     accepted.weight += candidate.get_weight();
-    verification_times_.add_samples(dependencies_.runtime.scheduler.get_time() - candidate.arrival_time, 1);
+    verification_times_.add_samples(accepted.time - candidate.arrival_time, 1);
   }
 }
 
@@ -418,7 +426,7 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
   // It may have changed during verification.
   const bool is_ready = host.is_ready();
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
-  AcceptedBatch accepted;
+  AcceptedBatch accepted{.time = now};
   accepted.transactions.reserve(batch.candidates.size());
   const uint64_t client_key = get_client_key(client);
   const size_t credit_count = host.get_admission_credits();
@@ -464,10 +472,10 @@ void Admission::release_waiting_candidates() {
   const IngressHost& host = dependencies_.host;
   const bool is_ready = host.is_ready();
   const size_t lane_capacity = host.get_lane_capacity();
-  AcceptedBatch accepted;
+  AcceptedBatch accepted{.time = dependencies_.runtime.scheduler.get_time()};
   const auto pause = host.get_executor().pause_execution();
   waiting_.take_items(
-      dependencies_.runtime.scheduler.get_time(),
+      accepted.time,
       [&, credit_count = std::min(lane_capacity, host.get_admission_credits())] {
         return !is_ready || accepted.weight < credit_count;
       },

@@ -35,6 +35,7 @@ class Admission {
     size_t get_weight() const { return proofledger::get_weight(transaction.operation); }
   };
   struct AcceptedBatch {
+    TimePoint time;
     std::vector<Transaction> transactions;
     size_t weight = 0;
   };

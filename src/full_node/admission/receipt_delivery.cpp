@@ -31,8 +31,7 @@ size_t ReceiptDelivery::get_available_count(NodeId client) const {
 }
 
 bool ReceiptDelivery::subscribe_to_unused_key(NodeId client, const SubmittedTransaction& transaction,
-                                              bool reports_pending, bool has_lane_capacity) {
-  const TimePoint now = dependencies_.runtime.scheduler.get_time();
+                                              bool reports_pending, bool has_lane_capacity, TimePoint now) {
   TimePoint order_time = TimePoint::min();
   for (const Subscription& other : table_.find_subscriptions(transaction.key)) {
     if (other.transaction_hash == transaction.hash) order_time = std::max(order_time, other.order_time);
@@ -43,7 +42,7 @@ bool ReceiptDelivery::subscribe_to_unused_key(NodeId client, const SubmittedTran
     sessions_.send_refusal(client, transaction, RefusalReason::overloaded);
     return false;
   }
-  Subscription* subscription = subscribe(client, transaction, reports_pending);
+  Subscription* subscription = subscribe(client, transaction, reports_pending, now);
   if (subscription == nullptr) return false;
   subscription->order_time = is_in_flight ? order_time : now;
   return !is_in_flight;
@@ -56,7 +55,8 @@ void ReceiptDelivery::subscribe_to_used_key(NodeId client, const SubmittedTransa
       lookup_.find_receipt(client, transaction);
       break;
     case NonceState::pending:
-      if (subscribe(client, transaction, reports_pending) != nullptr) pending_keys_.insert(transaction.key);
+      if (subscribe(client, transaction, reports_pending, dependencies_.runtime.scheduler.get_time()) != nullptr)
+        pending_keys_.insert(transaction.key);
       break;
     case NonceState::unused:
       sessions_.send_refusal(client, transaction, get_refusal_reason(SkipReason::nonce_used));
@@ -104,8 +104,9 @@ void ReceiptDelivery::add_status(NodeStatus& status) const {
   status.histograms["stage_delivery_seconds"] = delivery_times_;
 }
 
-Subscription* ReceiptDelivery::subscribe(NodeId client, const SubmittedTransaction& transaction, bool reports_pending) {
-  const TimePoint deadline = dependencies_.runtime.scheduler.get_time() + dependencies_.settings.subscription_timeout;
+Subscription* ReceiptDelivery::subscribe(NodeId client, const SubmittedTransaction& transaction, bool reports_pending,
+                                         TimePoint now) {
+  const TimePoint deadline = now + dependencies_.settings.subscription_timeout;
   if (reports_pending) pending_report_deadline_ = deadline;
   std::span<Subscription> subscriptions = table_.find_subscriptions(transaction.key);
   for (Subscription& subscription : subscriptions) {

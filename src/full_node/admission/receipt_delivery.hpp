@@ -32,7 +32,7 @@ class ReceiptDelivery {
   /// Subscribes to a transaction that the next block would execute, or refuses it as overloaded. Returns true if the
   /// caller must append it to the lane, and false if it was refused or is in the lane already.
   bool subscribe_to_unused_key(NodeId client, const SubmittedTransaction& transaction, bool reports_pending,
-                               bool has_lane_capacity);
+                               bool has_lane_capacity, TimePoint now);
   /// Answers a transaction that was skipped as nonce_used or attempt_used with the receipt for its key, once that is
   /// final.
   void subscribe_to_used_key(NodeId client, const SubmittedTransaction& transaction, bool reports_pending,
@@ -53,7 +53,7 @@ class ReceiptDelivery {
   using RequestsByClient = std::map<NodeId, std::vector<ReceiptRequest>>;
 
   /// Renews or inserts a subscription. Refuses the transaction and returns null if a limit is reached.
-  Subscription* subscribe(NodeId client, const SubmittedTransaction& transaction, bool reports_pending);
+  Subscription* subscribe(NodeId client, const SubmittedTransaction& transaction, bool reports_pending, TimePoint now);
   RequestsByClient take_consumed_subscriptions(const CommittedBlock& committed);
   std::vector<SkippedSubmission> answer_skipped_transactions(const ExecutedBlock& executed);
   void send_receipts(const FinalBlock& block, RequestsByClient requests);

@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "api/messages.hpp"
 #include "base/time.hpp"
@@ -24,14 +24,15 @@ struct Subscription {
 };
 
 /// Subscriptions by nonce or attempt. Every transaction of every block is looked up here, so it is a flat hash table.
-/// It is sharded so that neither a rehash nor an expiry scan stalls the protocol thread.
+/// It is sharded so that neither a rehash nor an expiry scan stalls the protocol thread. It holds only pointers, and so
+/// stays in the cache, while the entries are allocated and freed in about the order of the lane.
 class SubscriptionTable {
  public:
   static constexpr size_t shard_count = 64;
   using List = boost::container::small_vector<Subscription, 1>;
 
   SubscriptionTable(FairQuota quota, uint64_t hash_seed)
-      : hasher_{hash_seed}, shards_(shard_count, Shard(0, hasher_)), quota_(std::move(quota)) {
+      : hash_seed_(hash_seed), shards_(shard_count), quota_(std::move(quota)) {
     filter_.back() = 1;
   }
 
@@ -64,44 +65,46 @@ class SubscriptionTable {
 
   /// The result is valid until the next insertion or removal.
   std::span<Subscription> find_subscriptions(const TransactionKey& key) {
-    if (filter_[get_filter_index(key)] == 0) return {};
-    Shard& shard = get_shard(key);
-    const auto entry = shard.find(key);
-    return entry == shard.end() ? std::span<Subscription>() : std::span(entry->second.data(), entry->second.size());
+    const HashedKey hashed = hash_key(key);
+    if (get_filter_count(hashed.hash) == 0) return {};
+    Shard& shard = get_shard(hashed.hash);
+    const auto entry = shard.find(hashed);
+    return entry == shard.end() ? std::span<Subscription>() : std::span((*entry)->list.data(), (*entry)->list.size());
   }
 
   void prefetch_filter(const TransactionKey& key) const { prefetch_address(&filter_[get_filter_index(key)]); }
 
   /// A loop of these calls overlaps the cache misses that a later use of the keys would have one after another.
-  void prefetch_subscriptions(const TransactionKey& key) {
-    Shard& shard = get_shard(key);
-    if (const auto entry = shard.find(key); entry != shard.end()) prefetch_address(entry->second.data());
-  }
+  void prefetch_subscriptions(const TransactionKey& key) { prefetch_address(find_subscriptions(key).data()); }
 
   Subscription& insert_subscription(const TransactionKey& key, const Subscription& subscription) {
     quota_.acquire(subscription.client, 1);
     if (key.payment) ++attempt_subscription_count_;
-    if (uint8_t& count = filter_[get_filter_index(key)]; count != UINT8_MAX) ++count;
-    return get_shard(key)[key].emplace_back(subscription);
+    const HashedKey hashed = hash_key(key);
+    if (uint8_t& count = get_filter_count(hashed.hash); count != UINT8_MAX) ++count;
+    Shard& shard = get_shard(hashed.hash);
+    auto entry = shard.find(hashed);
+    if (entry == shard.end()) entry = shard.insert(std::make_unique<Entry>(Entry{hashed.hash, key})).first;
+    return (*entry)->list.emplace_back(subscription);
   }
 
   /// Removes the subscriptions of `key` for which should_remove(subscription) is true. It must not use the table.
   template <typename Predicate>
   void remove_subscriptions(const TransactionKey& key, const Predicate& should_remove) {
-    if (filter_[get_filter_index(key)] == 0) return;
-    Shard& shard = get_shard(key);
-    const auto entry = shard.find(key);
-    if (entry != shard.end() && remove_from_list(key, entry->second, should_remove)) shard.erase(entry);
+    const HashedKey hashed = hash_key(key);
+    if (get_filter_count(hashed.hash) == 0) return;
+    Shard& shard = get_shard(hashed.hash);
+    const auto entry = shard.find(hashed);
+    if (entry != shard.end() && remove_from_entry(**entry, should_remove)) shard.erase(entry);
   }
 
   /// The same for all keys of one shard, with should_remove(key, subscription).
   template <typename Predicate>
   void scan_shard(size_t shard_index, const Predicate& should_remove) {
     Shard& shard = shards_[shard_index];
-    boost::unordered::erase_if(shard, [&](auto& entry) {
-      return remove_from_list(entry.first, entry.second, [&](const Subscription& subscription) {
-        return should_remove(entry.first, subscription);
-      });
+    boost::unordered::erase_if(shard, [&](const EntryPtr& entry) {
+      return remove_from_entry(
+          *entry, [&](const Subscription& subscription) { return should_remove(entry->key, subscription); });
     });
     // Returns the memory of a past backlog.
     if (shard.bucket_count() > retained_bucket_count && shard.size() < shard.bucket_count() / 8) shard.rehash(0);
@@ -111,37 +114,56 @@ class SubscriptionTable {
   static constexpr size_t retained_bucket_count = 8192;
   static constexpr uint32_t filter_size = 1 << 19;
 
-  /// Seeded, because clients choose the keys.
-  struct KeyHasher {
-    uint64_t seed = 0;
-
-    size_t operator()(const TransactionKey& key) const {
-      const std::array<uint64_t, 2> words{key.sender, key.nonce};
-      const uint64_t hash = XXH3_64bits_withSeed(words.data(), sizeof(words), seed);
-      return key.payment ? XXH3_64bits_withSeed(&*key.payment, sizeof(PaymentAttempt), hash) : hash;
-    }
+  struct HashedKey {
+    size_t hash;
+    const TransactionKey& key;
   };
-  using Shard = boost::unordered_flat_map<TransactionKey, List, KeyHasher>;
+  struct Entry {
+    size_t hash = 0;
+    TransactionKey key;
+    List list;
+  };
+  using EntryPtr = std::unique_ptr<Entry>;
+  struct EntryHasher {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming): Boost prescribes the name.
 
-  Shard& get_shard(const TransactionKey& key) { return shards_[hasher_(key) % shard_count]; }
+    size_t operator()(const HashedKey& hashed) const { return hashed.hash; }
+    size_t operator()(const EntryPtr& entry) const { return entry->hash; }
+  };
+  struct EntryComparator {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming): Boost prescribes the name.
 
-  uint32_t get_filter_index(const TransactionKey& key) const { return hasher_(key) % filter_size; }
+    bool operator()(const HashedKey& hashed, const EntryPtr& entry) const { return hashed.key == entry->key; }
+    bool operator()(const EntryPtr& left, const EntryPtr& right) const { return left->key == right->key; }
+  };
+  using Shard = boost::unordered_flat_set<EntryPtr, EntryHasher, EntryComparator>;
 
-  /// Returns true if `list` is empty afterwards.
-  template <typename Predicate>
-  bool remove_from_list(const TransactionKey& key, List& list, const Predicate& should_remove) {
-    const auto removed = std::ranges::remove_if(list, [&](const Subscription& subscription) {
-      if (!should_remove(subscription)) return false;
-      quota_.release(subscription.client, 1);
-      if (key.payment) --attempt_subscription_count_;
-      if (uint8_t& count = filter_[get_filter_index(key)]; count != UINT8_MAX) --count;
-      return true;
-    });
-    list.erase(removed.begin(), removed.end());
-    return list.empty();
+  /// Seeded, because clients choose the keys.
+  HashedKey hash_key(const TransactionKey& key) const {
+    const std::array<uint64_t, 2> words{key.sender, key.nonce};
+    const uint64_t hash = XXH3_64bits_withSeed(words.data(), sizeof(words), hash_seed_);
+    return {key.payment ? XXH3_64bits_withSeed(&*key.payment, sizeof(PaymentAttempt), hash) : hash, key};
   }
 
-  KeyHasher hasher_;
+  Shard& get_shard(size_t hash) { return shards_[hash % shard_count]; }
+  uint8_t& get_filter_count(size_t hash) { return filter_[hash % filter_size]; }
+  uint32_t get_filter_index(const TransactionKey& key) const { return hash_key(key).hash % filter_size; }
+
+  /// Returns true if the entry's list is empty afterwards.
+  template <typename Predicate>
+  bool remove_from_entry(Entry& entry, const Predicate& should_remove) {
+    const auto removed = std::ranges::remove_if(entry.list, [&](const Subscription& subscription) {
+      if (!should_remove(subscription)) return false;
+      quota_.release(subscription.client, 1);
+      if (entry.key.payment) --attempt_subscription_count_;
+      if (uint8_t& count = get_filter_count(entry.hash); count != UINT8_MAX) --count;
+      return true;
+    });
+    entry.list.erase(removed.begin(), removed.end());
+    return entry.list.empty();
+  }
+
+  uint64_t hash_seed_;
   std::vector<Shard> shards_;
   FairQuota quota_;
   size_t attempt_subscription_count_ = 0;

@@ -6,6 +6,8 @@ namespace proofledger {
 namespace {
 
 constexpr uint32_t group_size = 64;
+/// Above that of a packed transfer with a new sender, and of a BatchHeader.
+constexpr size_t expected_transaction_size = 128;
 /// After the prefix and the table's count.
 constexpr size_t table_offset = sizeof(BlockRecordPrefix) + sizeof(uint32_t);
 static_assert(std::has_unique_object_representations_v<BlockRecordPrefix>);
@@ -46,7 +48,7 @@ Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& o
   const std::span<const Transaction> transactions = ordered.block->transactions;
   // The payload offset of each group of transactions, and that of their end.
   std::vector<uint32_t> group_offsets(count_groups(transactions.size()) + 1);
-  Writer writer((transactions.size() + ordered.batches.size() + 2) * sizeof(Transaction));
+  Writer writer((transactions.size() + ordered.batches.size() + 2) * expected_transaction_size);
   writer.write(prefix);
   writer.write(group_offsets);
   writer.write(static_cast<uint32_t>(transactions.size()));

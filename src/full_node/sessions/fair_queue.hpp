@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -71,8 +72,11 @@ class FairQueue {
   }
 
  private:
+  /// A std::deque allocates once for each item of over 256 bytes, and even while it is empty.
+  using Items =
+      boost::container::deque<Item, void, boost::container::deque_options_t<boost::container::block_size<16>>>;
   /// Those with priority, and the others.
-  using ClientItems = std::array<std::deque<Item>, 2>;
+  using ClientItems = std::array<Items, 2>;
 
   static size_t get_item_weight(const Item& item) {
     if constexpr (requires { item.get_weight(); }) return item.get_weight();
@@ -111,8 +115,9 @@ class FairQueue {
     const size_t size_target =
         std::clamp(quota_.get_total_count() / limits_.parallelism, limits_.batch_size_min, limits_.batch_size_max);
     std::vector<Item> batch;
+    batch.reserve(std::min(size_target, queues[0].size() + queues[1].size()));
     size_t weight = 0;
-    for (std::deque<Item>& items : queues) {
+    for (Items& items : queues) {
       auto end = items.begin();
       while (end != items.end() && weight < size_target) weight += get_item_weight(*end++);
       batch.insert(batch.end(), std::make_move_iterator(items.begin()), std::make_move_iterator(end));

@@ -219,7 +219,10 @@ class SequentialExecutor final : public Executor {
 
   Amount get_executed_balance(AccountId account_id) const override {
     const auto pause = pause_execution();
-    return account_id < store_.get_account_count() ? store_.get_record(account_id).balance : 0;
+    if (account_id >= store_.get_account_count()) return 0;
+    // Admission reads the balances of a list of senders, and then their keys.
+    store_.prefetch_accounts(account_id & ~1U, size_t{account_id} + 1);
+    return store_.get_record(account_id).balance;
   }
 
   uint64_t get_reservation_total() const override {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t bucket_account_count = 16384;
 constexpr size_t prefetch_batch_size = 64;
+constexpr uint32_t link_prefetch_distance = 24;
 
 }  // namespace
 
@@ -55,6 +56,8 @@ AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
   move_entries(reservations_, chunk.reservations);
   for (AccountId account_id = begin; account_id < end; ++account_id) {
     if (end - account_id > prefetch_batch_size) prefetch_address(&store_.get_record(account_id) + prefetch_batch_size);
+    if (end - account_id > link_prefetch_distance)
+      store_.get_versions().prefetch_link(store_.get_record(account_id + link_prefetch_distance));
     const KeyedRecord source = store_.get_finalized_keyed_record(account_id);
     chunk.keys.push_back(*source.key);
     AccountRecord& record = chunk.records.emplace_back(*source.record);
