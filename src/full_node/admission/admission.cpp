@@ -40,6 +40,11 @@ constexpr size_t prefetch_count = 64;
 constexpr uint64_t failing_usage_key = UINT64_MAX;
 constexpr uint64_t anonymous_partner_key = UINT64_MAX;
 
+/// Only the vector backends, whose batch sizes are larger, verify a long list faster than several short ones.
+bool prefers_long_lists(const IngressSettings& settings) {
+  return settings.verifier_batch_size > IngressSettings().verifier_batch_size;
+}
+
 uint64_t get_session_key(NodeId client, uint64_t usage_key) {
   return usage_key ^ (uint64_t{client.index} << 32);
 }
@@ -71,7 +76,9 @@ Admission::Admission(const ClientService::Dependencies& dependencies, ClientSess
           dependencies.runtime.scheduler.create_job_queue("verify", dependencies.settings.verifier_thread_count)),
       queue_({.capacity = queue_capacity_per_thread * dependencies.settings.verifier_thread_count,
               .running_batch_count_max = running_batches_per_thread * dependencies.settings.verifier_thread_count,
-              .running_item_count_min = running_items_per_thread * dependencies.settings.verifier_thread_count,
+              .running_item_count_min = std::max(running_items_per_thread,
+                                                 dependencies.settings.verifier_batch_size / batch_size_divisor_max) *
+                                        dependencies.settings.verifier_thread_count,
               .queued_item_count_min = dependencies.settings.verifier_batch_size / batch_size_divisor_max,
               .parallelism = dependencies.settings.verifier_thread_count,
               .batch_size_min = dependencies.settings.verifier_batch_size / batch_size_divisor_max,
@@ -287,19 +294,46 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
   // Each HTTP request has a session of its own, and one signature costs as much as a full vector of them.
   const bool is_single = candidates.size() == 1 && candidates.front().get_weight() == 1 && sessions_.is_open(client) &&
                          sessions_.is_local(client);
-  if (is_single && single_batches_.empty()) {
-    dependencies_.runtime.scheduler.schedule({}, [this] { submit_verification(std::exchange(single_batches_, {})); });
+  const bool is_grouped = is_single || (&queue == &queue_ && prefers_long_lists(dependencies_.settings));
+  const size_t weight = sum_candidate_weights(candidates);
+  ClientBatch batch{&queue, client, {std::move(candidates)}};
+  if (!is_grouped) {
+    std::vector<ClientBatch> batches;
+    batches.push_back(std::move(batch));
+    return submit_verification(std::move(batches));
   }
-  std::vector<ClientBatch> own_batches;
-  (is_single ? single_batches_ : own_batches).push_back({&queue, client, {std::move(candidates)}});
-  if (!is_single) submit_verification(std::move(own_batches));
+  if (!is_single && group_weight_ + weight > dependencies_.settings.verifier_batch_size) submit_group();
+  if (started_weight_ == 0) {
+    dependencies_.runtime.scheduler.schedule({}, [this] {
+      submit_group();
+      const size_t started_weight = std::exchange(started_weight_, 0);
+      if (prefers_long_lists(dependencies_.settings)) pacer_.record_signatures(started_weight);
+    });
+  }
+  started_weight_ += weight;
+  group_.push_back(std::move(batch));
+  group_weight_ += weight;
+}
+
+size_t Admission::sum_candidate_weights(std::span<const Candidate> candidates) {
+  size_t weight = 0;
+  for (const Candidate& candidate : candidates) weight += candidate.get_weight();
+  return weight;
+}
+
+void Admission::submit_group() {
+  if (group_.empty()) return;
+  submit_verification(std::exchange(group_, {}));
+  group_weight_ = 0;
 }
 
 void Admission::submit_verification(std::vector<ClientBatch> batches) {
   auto work = [&chain = dependencies_.chain, store = dependencies_.host.get_id_store(),
                batches = std::move(batches)]() mutable {
     std::vector<Transaction> transactions;
-    transactions.reserve(std::max(batches.size(), batches.front().batch.candidates.size()));
+    size_t count = 0;
+    for (const ClientBatch& entry : batches) count += entry.batch.candidates.size();
+    transactions.reserve(count);
     for (const ClientBatch& entry : batches) {
       std::ranges::transform(entry.batch.candidates, std::back_inserter(transactions), &Candidate::transaction);
     }
@@ -317,9 +351,7 @@ void Admission::submit_verification(std::vector<ClientBatch> batches) {
   };
   run_job(job_queue_, std::move(work), [this](const std::vector<ClientBatch>& verified) {
     for (const auto& [queue, client, batch] : verified) {
-      size_t weight = 0;
-      for (const Candidate& candidate : batch.candidates) weight += candidate.get_weight();
-      queue->finish_batch(client, weight);
+      queue->finish_batch(client, sum_candidate_weights(batch.candidates));
       for (const Candidate& candidate : batch.candidates) verified_hashes_.prefetch_slot(candidate.hash);
       for (size_t index = 0; index < batch.candidates.size(); ++index) {
         if (!batch.refusal_reasons[index]) verified_hashes_.insert_hash(batch.candidates[index].hash);

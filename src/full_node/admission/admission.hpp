@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admission/list_pacer.hpp"
 #include "admission/nonce_budget.hpp"
 #include "admission/page_read_budget.hpp"
 #include "admission/partner_queue.hpp"
@@ -83,6 +84,8 @@ class Admission {
     VerifiedBatch batch;
   };
   void verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates);
+  static size_t sum_candidate_weights(std::span<const Candidate> candidates);
+  void submit_group();
   /// Verifies all in one job, and then orders each.
   void submit_verification(std::vector<ClientBatch> batches);
   /// Appends at most `lane_capacity` transactions.
@@ -100,9 +103,13 @@ class Admission {
   ClientSessions& sessions_;
   ReceiptDelivery& delivery_;
   JobQueue& job_queue_;
-  /// Those that the current event has started.
-  std::vector<ClientBatch> single_batches_;
+  /// Batches that the current event has started, and that will share a job.
+  std::vector<ClientBatch> group_;
+  size_t group_weight_ = 0;
+  /// Of all groups of the current event.
+  size_t started_weight_ = 0;
   FairQueue<Candidate> queue_;
+  ListPacer<FairQueue<Candidate>> pacer_{dependencies_.runtime.scheduler, queue_};
   /// Transactions with a used key that are not in verified_hashes_. They take no capacity from new ones.
   FairQueue<Candidate> duplicate_queue_;
   ConfirmationQueue confirmations_;
