@@ -40,3 +40,9 @@ No holder fetched later than a second after a fault. At 600,000 a second, 3.75 c
 
 By default only batches of 128 transactions are relayed, which 16 lanes reach from about 200,000 to 400,000 transfers a second. The simulator has no stalls, and on hosts that do, a second hop is a second chance to be
 late. I have not measured that on real hosts, so the peak of 150,000 a second keeps its direct copies, and its 1.5 Gbit/s. `relayed_batch_size_min = 1` relays all.
+
+## Slow relays
+
+On real hosts at 600,000 a second, ordering took 79 ms with a p99 of 266 with relays, and 62 and 125 without. Those were single runs, and the first had more steal time.
+A block has batches of all lanes, so it waits for the slowest relay. A producer skipped a relay only while its last probe was late, and a host that stalls answers most probes in time.
+One late probe now excludes it for 30 s. If that leaves no relay in a site, the copies are direct. `HolderThatStallsRepeatedlyIsNoRelay` has 4.05 crossings for each batch.

@@ -10,6 +10,8 @@ static_assert(producer_count_max - 1 <= UINT8_MAX);
 /// A relay that keeps dropping batches costs each of its recipients one round of fetches in this time.
 constexpr Duration direct_duration = 30s;
 constexpr Duration request_interval_min = 1s;
+/// Every block waits for its slowest relay, and a host that stalls shows a delay in only some of its probes.
+constexpr Duration exclusion_duration = 30s;
 
 }  // namespace
 
@@ -27,7 +29,8 @@ bool BatchRouter::needs_direct_copy(uint32_t holder_index) const {
          find_failure_domain(holder_index) == find_failure_domain(context_.self_index);
 }
 
-BatchRouter::Routes BatchRouter::select_routes(const HashedBatch& batch) const {
+BatchRouter::Routes BatchRouter::select_routes(const HashedBatch& batch) {
+  const TimePoint now = context_.get_time();
   const PeerTable& peers = context_.peers;
   Routes routes;
   std::map<std::optional<uint32_t>, std::vector<uint8_t>> indexes_by_domain;
@@ -37,6 +40,7 @@ BatchRouter::Routes BatchRouter::select_routes(const HashedBatch& batch) const {
     if (index < context_.self_index && find_failure_domain(index) == find_failure_domain(context_.self_index))
       ++lane_rank;
     if (!peers.is_connected(index)) continue;
+    if (peers.get_excess_delay(index) > 0s) exclusion_end_times_[index] = now + exclusion_duration;
     if (is_relayed(batch) && !needs_direct_copy(index)) {
       indexes_by_domain[find_failure_domain(index)].push_back(static_cast<uint8_t>(index));
     } else {
@@ -46,7 +50,7 @@ BatchRouter::Routes BatchRouter::select_routes(const HashedBatch& batch) const {
   for (auto& [domain, indexes] : indexes_by_domain) {
     std::vector<uint8_t> candidates = indexes;
     std::erase_if(candidates, [&](uint32_t index) {
-      return !peers.is_responsive(index) || !peers.is_serving(index) || peers.get_excess_delay(index) > 0s;
+      return !peers.is_responsive(index) || !peers.is_serving(index) || now < exclusion_end_times_[index];
     });
     if (candidates.empty() || indexes.size() == 1) {
       routes.direct_indexes.insert(routes.direct_indexes.end(), indexes.begin(), indexes.end());

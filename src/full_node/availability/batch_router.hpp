@@ -26,7 +26,7 @@ class BatchRouter {
 
   /// The leader always gets a direct copy, so a relay cannot delay the ordering of a batch.
   void set_leader(uint32_t leader_index) { leader_index_ = leader_index; }
-  Routes select_routes(const HashedBatch& batch) const;
+  Routes select_routes(const HashedBatch& batch);
   /// Returns those of `recipient_indexes` to which this holder relays a batch from `sender_index`.
   std::vector<uint32_t> select_recipients(uint32_t sender_index, const HashedBatch& batch,
                                           std::span<const uint8_t> recipient_indexes) const;
@@ -46,6 +46,8 @@ class BatchRouter {
   /// By holder index: until when it gets direct copies, and from when this holder may ask it for them again.
   std::vector<TimePoint> direct_end_times_{producer_count_max, TimePoint::min()};
   std::vector<TimePoint> next_request_times_{producer_count_max, TimePoint::min()};
+  /// By holder index: until when it is no relay.
+  std::vector<TimePoint> exclusion_end_times_{producer_count_max, TimePoint::min()};
 };
 
 }  // namespace proofledger

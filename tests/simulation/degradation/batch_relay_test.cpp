@@ -94,6 +94,25 @@ TEST(BatchRelayFaultTest, RelayThatDropsEveryBatchCostsOnlyTheFirstFetches) {
   EXPECT_LE(figures.latency_max, 1200ms);
 }
 
+TEST(BatchRelayFaultTest, HolderThatStallsRepeatedlyIsNoRelay) {
+  ReferenceCluster cluster("", {}, {.modify_options = relay_all_batches});
+  Simulator& simulator = cluster.get_simulator();
+  SimulatedHost& host = select_follower(cluster);
+  for (Duration delay = 0s; delay < 5s; delay += 430ms) {
+    simulator.schedule(delay, [&host] { host.pause(); });
+    simulator.schedule(delay + 90ms, [&host] { host.resume(); });
+  }
+  const auto late_copy_count = std::make_shared<size_t>();
+  cluster.get_network().add_observer(
+      [late_copy_count, &host, &simulator, late_time = simulator.get_time() + 4s](const SentMessage& message) {
+        if (message.channel != Channel::bulk || &message.sender != &host || simulator.get_time() < late_time) return;
+        const auto sent = decode_alternative<BulkMessage, LaneBatch>(*message.bytes);
+        if (sent && sent->relay_recipients && sent->relay_recipients->empty()) ++*late_copy_count;
+      });
+  EXPECT_LE(measure_relays(cluster).site_crossing_count, 5);
+  EXPECT_EQ(*late_copy_count, 0);
+}
+
 TEST(BatchRelayFaultTest, RelayThatLosesPowerIsReplaced) {
   ReferenceCluster cluster("", {}, {.modify_options = relay_all_batches});
   const RelayFigures figures = measure_relays(cluster, [&] { select_follower(cluster).lose_power(); });
