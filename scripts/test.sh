@@ -36,6 +36,12 @@ run_replica_history_check() {
     --timeout-seconds 300 --faults "$(IFS=, && echo "${faults[*]}")"
 }
 
+# Running replicas preserve the blocks that the backups lack, so only this run loses blocks that a replica has.
+run_absent_replica_history_check() {
+  scripts/check-history.sh --seed 1 --seconds 10 --rate 15 --bench-rate 200 --validators 4 --replicas 1 --wallets 100 \
+    --timeout-seconds 300 --faults restore-without-replicas:all-nodes
+}
+
 run_sharded_history_check() {
   local settings=(
     producer.unsharded_block_count=1 producer.block_interval_ms=25
@@ -71,7 +77,10 @@ run_stage() {
       scripts/build.sh release programs && npm --prefix sdk run --silent build && npm --prefix sdk run test:cluster
       ;;
     packages) scripts/build-packages.sh && run_packaging_tests ;;
-    history) scripts/build.sh release programs && run_short_history_check && run_replica_history_check ;;
+    history)
+      scripts/build.sh release programs && run_short_history_check && run_replica_history_check &&
+        run_absent_replica_history_check
+      ;;
     sharded-history) scripts/build.sh release programs && run_sharded_history_check ;;
     *)
       echo "error: unknown stage $1" >&2

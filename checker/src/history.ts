@@ -33,6 +33,8 @@ export type Request =
   | { type: "block_changes"; height: number }
   | { type: "probe"; credential: string; path: string; is_permitted: boolean }
   | { type: "account"; account_id: number }
+  // With `allow_stale=true`.
+  | { type: "stale_account"; account_id: number }
   | { type: "registry" }
   | { type: "status" }
   | { type: "header"; height: number }

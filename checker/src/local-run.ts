@@ -24,8 +24,9 @@ export interface LocalRunSettings extends Omit<RecorderSettings, "chain" | "wall
   seconds: number;
   benchRate: number;
   benchKeys: string;
-  /** The faults begin once a holder has deleted the blocks of other holders' shards. */
-  waitsForSharding: boolean;
+  storeCount: number;
+  /** The faults begin once a holder has deleted blocks, and so has a positive value in this field of its status. */
+  deletionField: "omitted_blocks" | "offloaded_height" | undefined;
   fixedEpisodes: PlannedFault[][] | undefined;
 }
 
@@ -38,23 +39,27 @@ const RESERVED_WALLET_COUNT = 4;
 async function injectFaults(injector: FaultInjector, settings: LocalRunSettings): Promise<void> {
   const deadlineMs = getTimeMs() + 1000 * settings.seconds;
   await sleep(BENCH_START_MS);
-  const hasReplicas = Boolean(settings.nodeCounts.replica_count);
+  const optionalNodes = { hasReplicas: Boolean(settings.nodeCounts.replica_count), hasStores: settings.storeCount > 0 };
   let index = 0;
   for (const episode of generateEpisodes(
     new Random(`${settings.seed}/schedule`),
     settings.fixedEpisodes,
-    hasReplicas,
+    optionalNodes,
   )) {
     if (!settings.fixedEpisodes && getTimeMs() > deadlineMs) return;
     if (!(await injector.runEpisode(episode, `${settings.seed}/episode/${index++}`))) return;
   }
 }
 
-async function waitForSharding({ cluster, writeEvent }: NodeController, timeoutMs: number): Promise<void> {
+async function waitForDeletion(
+  { cluster, writeEvent }: NodeController,
+  { deletionField, timeoutMs }: LocalRunSettings,
+): Promise<void> {
+  if (!deletionField) return;
   const producers = cluster.listNodes().filter((node) => node.role === "producer");
   const is_satisfied = await waitUntil(async () => {
     const statuses = await Promise.all(producers.map((node) => cluster.fetchStatus(node)));
-    return statuses.some((status) => status?.omitted_blocks);
+    return statuses.some((status) => status?.[deletionField]);
   }, timeoutMs);
   const description = `a holder must delete a segment within ${timeoutMs} ms`;
   writeEvent({ kind: "assertion", check: "recovery", is_satisfied, description });
@@ -136,7 +141,7 @@ async function recordWithFaults(
   const benchWalletCount = governor.client.chain.genesis.account_count - RESERVED_WALLET_COUNT;
   const [changeSender, payoutSender] = [benchWalletCount, benchWalletCount + 1];
   const payoutRecipients = [benchWalletCount + 2, benchWalletCount + 3];
-  const controller = new NodeController(cluster, writeEvent);
+  const controller = new NodeController(cluster, writeEvent, settings.deletionField === "offloaded_height");
   const payouts = new PayoutRunner(
     controller,
     payoutSender,
@@ -150,7 +155,7 @@ async function recordWithFaults(
     let haveFaultsEnded = false;
     const bench = runBench(controller, settings, benchWalletCount, signal);
     const load = Promise.all([bench, payouts.run(() => haveFaultsEnded, signal)]);
-    if (settings.waitsForSharding) await waitForSharding(controller, settings.timeoutMs);
+    await waitForDeletion(controller, settings);
     await injectFaults(injector, settings);
     haveFaultsEnded = true;
     await injector.superviseDuring(load);
@@ -179,7 +184,7 @@ export async function recordLocalRun(settings: LocalRunSettings): Promise<void> 
     const topologyFile = join(settings.outputDirectory, "topology.toml");
     const counts = Object.entries(settings.nodeCounts).map(([key, count]) => `${key} = ${count}\n`);
     writeFileSync(topologyFile, `[[hosts]]\nname = "checker"\naddress = "127.0.0.1"\n${counts.join("")}`);
-    await cluster.start([`--topology=${topologyFile}`, ...settings.clusterOptions]);
+    await cluster.start([`--topology=${topologyFile}`, ...settings.clusterOptions], settings.storeCount);
     await recordWithFaults(cluster, settings, writeEvent, tools.signal);
   } finally {
     stopCluster();

@@ -9,7 +9,7 @@ import { readChain } from "./format/chain.js";
 import { parseHex } from "./format/encoding.js";
 import { servesClients } from "./format/membership.js";
 import { createHistoryFile, readHistoryFiles } from "./history.js";
-import { recordLocalRun } from "./local-run.js";
+import { type LocalRunSettings, recordLocalRun } from "./local-run.js";
 import { formatOptions, Options, type OptionTable, UsageError } from "./options.js";
 import { changeStakes } from "./recorder/governor.js";
 import { startRecording } from "./recorder/recorder.js";
@@ -46,6 +46,7 @@ const RUN_OPTIONS = {
   archives: ["0", "Archive count"],
   replicas: ["0", "Replica count"],
   aggregators: ["0", "Aggregator count"],
+  "object-stores": ["0", "Count of MinIO servers, to which every holder ships"],
   provers: ["2", "Prover count"],
   validators: ["9", "Validator count"],
   wallets: ["1000", "Genesis wallet count"],
@@ -55,6 +56,7 @@ const RUN_OPTIONS = {
   ],
   "proof-profile": ["dev", "Proof profile"],
   "link-profile": ["none", "Link profile of the validators"],
+  "site-profile": ["none", "Emulated distances between the sites"],
   "base-port": ["", "First TCP port; otherwise a free range"],
   set: [DEFAULT_NODE_SETTINGS.join(","), "Node settings: TABLE.KEY=VALUE,..."],
   faults: ["", "ACTION:TARGET[+ACTION:TARGET],... instead of the random schedule"],
@@ -142,16 +144,30 @@ async function checkFiles(genesisFile: string, historyFiles: string[], settings:
   return report;
 }
 
+function findDeletionField(nodeSettings: string[]): LocalRunSettings["deletionField"] {
+  const isPositive = (key: string) => nodeSettings.some((setting) => RegExp(`^producer\\.${key}=[1-9]`).test(setting));
+  if (isPositive("local_block_count")) return "offloaded_height";
+  return isPositive("unsharded_block_count") ? "omitted_blocks" : undefined;
+}
+
 async function runRunCommand(args: string[]): Promise<boolean> {
   const options = new Options(RUN_OPTIONS, args);
-  const creationOptions = ["wallets", "account-mode", "proof-profile", "link-profile", "base-port"] as const;
+  const creationOptions = [
+    "wallets",
+    "account-mode",
+    "proof-profile",
+    "link-profile",
+    "site-profile",
+    "base-port",
+  ] as const;
   const nodeSettings = options.getString("set").split(",").filter(Boolean);
   const settings = {
     ...getRecorderSettings(options),
     program: options.getString("program"),
     benchRate: options.getInteger("bench-rate"),
     benchKeys: options.getString("bench-keys"),
-    waitsForSharding: nodeSettings.some((setting) => /^producer\.unsharded_block_count=[1-9]/.test(setting)),
+    storeCount: options.getInteger("object-stores", 0),
+    deletionField: findDeletionField(nodeSettings),
     fixedEpisodes: options.getString("faults") ? parseEpisodes(options.getString("faults")) : undefined,
     nodeCounts: {
       producer_count: options.getInteger("producers"),

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { createKeyPair, signTransaction } from "../src/format/transaction.js";
 import type { Request } from "../src/history.js";
 import { parseBlockRecords } from "../src/recorder/disk-scanner.js";
+import { createRange } from "../src/support/collections.js";
 import { type Corruption, type CorruptionTable, getElement, type RealTimeCheck } from "./corruptions.js";
 import { testCorruptions, testPermittedChanges } from "./corruptions.js";
 import { corrupt, type FullHistory, signChange, signDelta, stakeDelta } from "./full-history.js";
@@ -93,6 +94,27 @@ function loseLastBlock(...losses: [number, number, number?][]): Corruption {
     const removed = [history.getBlockKey(5)];
     const changes = losses.map(([index]) => ({ node: `producer-${index}`, added: [], removed }));
     history.events.push({ kind: "disk_scan", time_ms: 7000, changes });
+  });
+}
+
+/** All holders have deleted block 5, and holder 0 has become ready after a loss. `storeCount` stores have the block. */
+function offloadLastBlock(storeCount: number): Corruption {
+  return corrupt((history) => {
+    history.events.push({ kind: "data_loss", node: "producer-0", start_ms: 6800, end_ms: 6900 });
+    const keys = [history.getBlockKey(5)];
+    const changes = [
+      ...createRange(5).map((index) => ({ node: `producer-${index}`, added: [], removed: keys })),
+      ...createRange(storeCount).map((index) => ({ node: `store${index}`, added: keys, removed: [] })),
+    ];
+    history.events.push({ kind: "disk_scan", time_ms: 7000, changes });
+  });
+}
+
+/** Reads the balance of block 1 after block 5 is final. */
+function readOldBalance(type: "account" | "stale_account", isMarked: boolean): Corruption {
+  return addAfterMajority((history) => {
+    const body = { ...history.getBlock(1).createAccountReport(1), ...(isMarked && { possibly_stale: true }) };
+    history.addExchange("producer-4", 5400, { type, account_id: 1 }, 200, body);
   });
 }
 
@@ -200,7 +222,14 @@ const CORRUPTIONS: Pick<CorruptionTable, RealTimeCheck> & Partial<CorruptionTabl
     ["an erasure after a false readiness", /on 1 disks .* expected 2/, loseLastBlock([0, 6700, 6800], [1, 6900])],
     ["finality with two signers that were long gone", /on 1 disks .* expected 2/, loseLastBlock([0, 100], [1, 100])],
   ],
-  readiness: [["a holder that is ready without a block", /without 1 blocks, from 5/, loseLastBlock([0, 6800, 6900])]],
+  readiness: [
+    ["a holder that is ready without a block", /without 1 blocks, from 5/, loseLastBlock([0, 6800, 6900])],
+    ["a holder that relies on two stores", /without 1 blocks, from 5/, offloadLastBlock(2)],
+  ],
+  evidence: [
+    ["a stale read without its mark", /possibly_stale/, readOldBalance("stale_account", false)],
+    ["a stale answer to a current read", /possibly_stale/, readOldBalance("account", true)],
+  ],
   dates: [
     ["a date a year ahead", /block 1 at 31536000000, but/, changeDates(YEAR_MS, 0, 1, 2)],
     ["a date in the past", /block 2 at -100000, but/, changeDates(-100_000, 3, 4, 5)],
@@ -233,6 +262,8 @@ const CORRUPTIONS: Pick<CorruptionTable, RealTimeCheck> & Partial<CorruptionTabl
 testCorruptions(CORRUPTIONS);
 
 testPermittedChanges([
+  ["a marked stale read of an old balance", readOldBalance("stale_account", true)],
+  ["a block that only three stores have", offloadLastBlock(3)],
   ["a retryable 404 to a key look-up before the opening", addUnknownAccount("producer-4", 500, KEY_REQUEST)],
   ["a 404 to a batch with one unknown wallet", addUnknownAccount("producer-0", 4500, createKeyBatch(1, 9))],
   ["an expiry after a block with a later timestamp", refuseAsExpired(4500, 3999)],

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Upgrades clusters that version 0.1.0 or 0.2.0 writes under load. PROOFLEDGER_OLD_BIN_DIRECTORY has its programs."""
+"""Upgrades clusters that version 0.1.0, 0.2.0 or 0.2.1 writes under load.
+
+PROOFLEDGER_OLD_BIN_DIRECTORY has its programs, and PROOFLEDGER_OLD_SDK_DIRECTORY its built SDK.
+"""
 
 import json
 import os
@@ -13,14 +16,16 @@ from unittest import mock
 
 from api_client import make_transfer, sign_transactions
 from harness import DEFAULT_BALANCE, ClusterTestCase, is_process_running, send_http_request, wait_until, write_csv
-from import_case import write_payout_arguments
+from import_case import import_wallet, write_payout_arguments
 from payout_case import Row, start_payout
+from sdk_worker import BATCH_SIZE, SdkWorker, count_funded_keys, export_store
 from test_retention import SETTINGS
 
 # The background load uses the wallets below LOAD_WALLET_COUNT.
 LOAD_WALLET_COUNT = 100
 RECIPIENT = 199
 CONFLICT_RECIPIENT = 198
+SDK_WALLET = 130
 GAP_TRANSFER_COUNT = 3000
 PAYOUT_ROW_COUNTS = {120: 500, 121: 500, 122: 500, 123: 20_000}
 # Arguments: the genesis file, a holder's URL, and the number of outcomes whose receipts the SDK must verify.
@@ -91,6 +96,8 @@ class UpgradeCheck(ClusterTestCase):
         cluster.run_command("wallet", "cancel-nonces", wallet=113, first=5, last=500)
         payout_height = self.fetch_status()["finalized_height"]
         self.load = cluster.start_command("bench", rate=500, seconds=280, wallets=LOAD_WALLET_COUNT)
+        self.old_worker = SdkWorker(cluster, SDK_WALLET, 100_000, Path(os.environ["PROOFLEDGER_OLD_SDK_DIRECTORY"]),
+                                    self.get_path("sdk-store"))
         cluster.run_command("cluster", "add", "validator")
         for node in cluster.list_nodes("producer"):
             wait_until(f"{node['name']} has pruned the payouts",
@@ -114,9 +121,15 @@ class UpgradeCheck(ClusterTestCase):
         wait_until("the payout has a final row", lambda: send_http_request(
             f"{self.archive_url}/v1/transactions/123/{2**63 + 2**32 + 1}")[1].get("status") == "final", 0.005)
         payout.process.kill()
+        self.backup_height = self.fetch_status()["finalized_height"]
+        cluster.run_command("backup", node="producer-4", output=self.get_path("backup"))
+        key_count = len(self.old_worker.read_results())
+        wait_until("the SDK has paid keys that the backup lacks",
+                   lambda: len(self.old_worker.read_results()) > key_count + 3 * BATCH_SIZE)
         for node in cluster.list_nodes("prover"):
             cluster.send_signal(node["name"], signal.SIGKILL if is_killed else signal.SIGTERM)
         self.submit_gaps(112)
+        self.old_worker.process.kill()
         status = self.fetch_status()
         print(f"stopping at the final height {status['finalized_height']}, executed {status['executed_height']}")
         self.assertGreater(status["executed_height"], status["finalized_height"])
@@ -184,7 +197,38 @@ class UpgradeCheck(ClusterTestCase):
                   CONFLICT_RECIPIENT: 0}
         self.assertEqual({wallet: DEFAULT_BALANCE - balances[wallet] for wallet in debits}, debits)
 
-    def check_upgrade(self, is_killed):
+    def import_sdk_store(self):
+        keys_file = export_store(self.get_path("sdk-store"), SDK_WALLET, self.get_path("keys.csv"))
+        print(import_wallet(self.cluster, SDK_WALLET, keys=keys_file, accept_untagged=True))
+
+    def check_sdk_keys(self):
+        """Pays every old key again, including those that were in flight, and some new ones."""
+        old_results = self.old_worker.read_results()
+        key_count = max(old_results) + 3 * BATCH_SIZE
+        worker = SdkWorker(self.cluster, SDK_WALLET, key_count)
+        self.assertEqual(worker.process.wait(), 0)
+        new_results = worker.read_results()
+        for index, old in old_results.items():
+            if int(old["receipt"]["proof"]["finality"]["headers"][0]["height"]) > self.old_height:
+                continue
+            if old["outcome"] == "applied":
+                self.assertEqual(new_results[index]["receipt"]["transaction"], old["receipt"]["transaction"])
+            self.assertEqual(new_results[index]["outcome"], "applied" if old["outcome"] == "applied" else "cancelled")
+        self.assertEqual(DEFAULT_BALANCE - self.cluster.export_balances()[SDK_WALLET], count_funded_keys(key_count))
+
+    def replace_disk(self, name, has_backup):
+        shutil.rmtree(self.cluster.get_node(name)["data_directory"])
+        if has_backup:
+            self.cluster.run_command("restore", self.get_path("backup"), node=name)
+
+    def restore_old_backup(self):
+        for node in self.cluster.list_nodes():
+            self.replace_disk(node["name"], has_backup=node["role"] in ("producer", "archive"))
+        self.cluster.run_command("cluster", "recover", accept="witnesses_missing", placeholder_count=0)
+        self.old_height = self.backup_height
+        self.old_entries = [entry for entry in self.old_entries if entry[0]["height"] <= self.backup_height]
+
+    def check_upgrade(self, is_killed, is_restored=False):
         self.gap_transactions, self.receipts = {}, {}
         with mock.patch("harness.BIN_DIRECTORY", Path(os.environ["PROOFLEDGER_OLD_BIN_DIRECTORY"])):
             cluster = self.cluster = self.workspace.start_cluster(archives=4, validators=4, wallets=200, set=SETTINGS)
@@ -193,20 +237,26 @@ class UpgradeCheck(ClusterTestCase):
             self.save_receipts()
             self.stop_with_unproven_tail(is_killed)
         print(f"upgrading {len(self.old_entries)} outcomes")
-        cluster.start()
+        if is_restored:
+            self.restore_old_backup()
+        else:
+            cluster.start()
         self.check_receipts()
         self.check_nonces()
+        self.import_sdk_store()
+        self.check_sdk_keys()
         self.import_payouts()
         self.check_payouts_and_balances(unfinished_sender=123)
 
         cluster.run_command("salt-accounts", **{"from": 0})
         for name in ("producer-1", "producer-5"):
             cluster.kill_node(name)
-            shutil.rmtree(cluster.get_node(name)["data_directory"])
+            self.replace_disk(name, has_backup=name == "producer-5" and is_killed)
             cluster.restart_node(name)
             cluster.wait_until_ready(name)
         self.check_receipts()
         self.check_nonces()
+        self.check_sdk_keys()
         self.check_payouts_and_balances()
         print(self.assert_audit_passes(cluster))
 
@@ -215,6 +265,9 @@ class UpgradeCheck(ClusterTestCase):
 
     def test_upgrade_after_kill(self):
         self.check_upgrade(is_killed=True)
+
+    def test_restore_of_an_old_backup(self):
+        self.check_upgrade(is_killed=True, is_restored=True)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,5 @@
 // A restore of the whole cluster forks the history. Each branch is checked as the history of one chain.
+import { isReplica } from "../format/membership.js";
 import type { ClusterRestore, HistoryEvent } from "../history.js";
 import type { Observations } from "./observations.js";
 
@@ -30,6 +31,10 @@ export function selectBranch(events: HistoryEvent[], endMs: number, clockSkewMs:
   return events.filter((event) => {
     if (event.kind === "signing") return event.time_ms <= endMs + clockSkewMs;
     if (event.kind !== "exchange" && event.kind !== "reported_gap") return true;
+    // A replica keeps its disk, so its stale reads may show the lost blocks.
+    const isStaleReplicaRead =
+      event.kind === "exchange" && event.request.type === "stale_account" && isReplica(event.node);
+    if (isStaleReplicaRead && earlierRestores.some((restore) => restore.time_ms < event.end_ms)) return false;
     return (
       event.start_ms - clockSkewMs <= endMs &&
       !earlierRestores.some((restore) => mayBeLost(event, restore, clockSkewMs))

@@ -1,14 +1,13 @@
 // The rules of a membership change, from docs/operate/membership.md and docs/reference/formats.md.
 import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange } from "../format/api.js";
 import { applyDelta, computeGovernanceMessage, encodeDelta, getMemberKey, hasCustody } from "../format/membership.js";
-import { hasQuorum, isOccupied, MEMBER_LISTS, parseRelease } from "../format/membership.js";
+import { getRelease, hasQuorum, isOccupied, MEMBER_LISTS, parseRelease } from "../format/membership.js";
 import { verifySignature } from "../format/transaction.js";
 import { hasProofOfPossession } from "../format/voting-key.js";
 
 const NEW_VOTING_KEY_COUNT_MAX = 256;
 const DELTA_SIZE_MAX = 65_536;
 const HOLDER_COUNT_MIN = 3;
-const INITIAL_RELEASE = "0.3";
 
 export function hasGovernanceSignatures(
   membership: Membership,
@@ -100,7 +99,7 @@ export function findBrokenRule(before: Membership, delta: Delta): string | undef
     const after = applyDelta(before, delta);
     const rules = {
       "a delta has at most 65,536 bytes": encodeDelta(delta).length <= DELTA_SIZE_MAX,
-      "the release rises": !delta.release || isLaterRelease(delta.release, before.release ?? INITIAL_RELEASE),
+      "the release rises": !delta.release || isLaterRelease(delta.release, getRelease(before)),
       ...evaluateMembershipRules(after),
       ...evaluateTransitionRules(before, after),
     };

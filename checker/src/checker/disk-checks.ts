@@ -17,6 +17,10 @@ interface StoredBlock {
   holders: Set<string>;
 }
 
+function isOffloaded(holders: Set<string>): boolean {
+  return [...holders].filter((name) => name.startsWith("store")).length >= COPY_COUNT_MIN;
+}
+
 function listOpenLosses(losses: DataLoss[], timeMs: number): DataLoss[] {
   return losses.filter(({ start_ms, end_ms = Infinity }) => start_ms <= timeMs && timeMs < end_ms);
 }
@@ -112,7 +116,7 @@ export function checkShardCopies(observations: Observations, verdict: Verdict): 
   verdict.note = `the lowest count was ${lowestCount}; ${shardedCount} blocks were sharded in the end`;
 }
 
-/** Once a holder reports ready after a loss, the next disk may be replaced. It has each earlier block, or four others do. */
+/** Once a holder reports ready after a loss, the next disk may be replaced. It has each earlier block, or four others or three stores do. */
 export function checkReadiness(observations: Observations, verdict: Verdict): void {
   const uncheckedLosses = new Set(observations.selectEvents("data_loss"));
   for (const { timeMs, blocks } of replayScans(observations)) {
@@ -122,7 +126,7 @@ export function checkReadiness(observations: Observations, verdict: Verdict): vo
       uncheckedLosses.delete(loss);
       const missing = blocks.filter(
         ({ firstReportMs, holders }) =>
-          firstReportMs < start_ms && !holders.has(node) && holders.size <= COPY_COUNT_MIN,
+          firstReportMs < start_ms && !holders.has(node) && holders.size <= COPY_COUNT_MIN && !isOffloaded(holders),
       );
       verdict.expect(
         missing.length === 0,

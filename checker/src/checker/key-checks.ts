@@ -49,6 +49,13 @@ export function checkSinglePayment(observations: Observations, verdict: Verdict)
 export function checkModes(observations: Observations, verdict: Verdict): void {
   const rules = new SkipRules(observations);
   const outcomes = observations.listDistinctOutcomes();
+  // An abandoned branch has no sweep, so an `enable_ids` without a known receipt may have applied.
+  const isSwept = observations.exchanges.some((exchange) => exchange.is_sweep);
+  const possiblyEnabledIds = [...observations.transactions.values()].flatMap(({ transaction }) =>
+    !isSwept && transaction.operation.kind === "enable_ids" && !observations.findOutcome(transaction)
+      ? [transaction.sender]
+      : [],
+  );
   for (const outcome of outcomes) {
     const { transaction, record } = outcome;
     const cosigners = listCosignatures(transaction.operation).map(({ account_id, payment }) => ({
@@ -59,7 +66,7 @@ export function checkModes(observations: Observations, verdict: Verdict): void {
     for (const signer of [transaction, ...(record.outcome === "applied" ? cosigners : [])]) {
       const refusal = rules.findModeRefusal(signer, outcome);
       verdict.expect(
-        !refusal,
+        !refusal || (refusal === "import_required" && possiblyEnabledIds.includes(signer.sender)),
         () => `${describeOutcome(outcome)}, expected ${refusal ?? ""} for account ${signer.sender}`,
       );
     }

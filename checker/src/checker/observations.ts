@@ -230,6 +230,8 @@ export class Observations {
   /** Returns whether the response contained a proof or a header. Throws if it is invalid. */
   private addExchange(exchange: Exchange): boolean {
     const { request, status, body } = exchange;
+    const isMarkedStale = (body as { possibly_stale?: boolean } | undefined)?.possibly_stale === true;
+    if (status === 200) requireEqual(isMarkedStale, request.type === "stale_account", "possibly_stale");
     if (request.type === "submit" || request.type === "lookup") return this.addTransactionResponse(exchange);
     if (status !== 200) return false;
     if (request.type === "payment") return this.addPaymentLookup(exchange, request);
@@ -245,7 +247,8 @@ export class Observations {
     if (request.type === "registry") this.addRegistry(exchange, body as FinalRegistryProof);
     if (request.type === "block_changes") this.listedChanges.push(...(body as OutcomeEntry[]));
     if (request.type === "status") this.addStatus(exchange, body as NodeStatus);
-    if (request.type === "account") this.addAccount(exchange, request.account_id, body as AccountReport);
+    const isAccountRead = request.type === "account" || request.type === "stale_account";
+    if (isAccountRead) this.addAccount(exchange, request.account_id, body as AccountReport);
     if (request.type === "header") {
       const header = body as Header & { header_hash: Hex };
       requireEqual(header.height, request.height, "height");
@@ -253,7 +256,7 @@ export class Observations {
       this.addHeader(exchange, header, header.header_hash);
       this.claims.push({ height: request.height, isLatest: false, exchange });
     }
-    return request.type === "account" || request.type === "registry" || request.type === "header";
+    return isAccountRead || request.type === "registry" || request.type === "header";
   }
 
   private addRegistry(exchange: Exchange, report: FinalRegistryProof): void {
@@ -315,7 +318,8 @@ export class Observations {
     this.addFinality(exchange, finality);
     const { account, account_count: accountCount, registry_hash: registryHash } = proof;
     this.accounts.push({ id, account, accountCount, registryHash, height, stateRoot: header.state_root, exchange });
-    this.claims.push({ height, isLatest: true, exchange });
+    // A stale read may be of any final height, even one whose receipts are not released.
+    if (exchange.request.type === "account") this.claims.push({ height, isLatest: true, exchange });
   }
 
   private addTransactionResponse(exchange: Exchange): boolean {

@@ -8,11 +8,15 @@ import { getTimeMs, logProgress, sleep } from "../support/time.js";
 import type { ChangeInjector } from "./change-injector.js";
 import { removeDirectory } from "./disk-damage.js";
 import type { SequenceContext } from "./sequences.js";
+import { waitForShipping } from "./store-faults.js";
 
 /** By action: what one producer does from before the backups until after the recovery. */
 export const RESTORE_MISBEHAVIORS = {
   "restore-cluster": undefined,
   "restore-cluster-twice": undefined,
+  "restore-without-replicas": undefined,
+  "restore-from-stores": undefined,
+  "restore-to-height": undefined,
   "restore-and-ignore-generation": "ignore-generation",
   "restore-and-equivocate": "equivocate",
   "restore-and-withhold-data": "withhold-data",
@@ -24,6 +28,11 @@ export type RestoreAction = keyof typeof RESTORE_MISBEHAVIORS;
 
 export function isClusterRestore(action: string): action is RestoreAction {
   return action in RESTORE_MISBEHAVIORS;
+}
+
+/** Returns whether the backup is downloaded from the object stores after the loss. */
+export function isStoreRestore(action: RestoreAction): boolean {
+  return action === "restore-from-stores" || action === "restore-to-height";
 }
 
 const BACKUP_DELAY_MAX_MS = 300;
@@ -38,6 +47,10 @@ export class ClusterRestorer {
   private readonly liars: string[];
   private readonly faultOptions: string[];
   private readonly backedUpNames: string[];
+  /** They are paused until the recovery has ended, and have blocks that it has lost. */
+  private readonly absentNames: string[];
+  /** The stores have every block up to it, which includes all that were final at the start of the fault. */
+  private shippedHeight = 0;
 
   constructor(
     private readonly context: SequenceContext & { action: RestoreAction },
@@ -48,10 +61,11 @@ export class ClusterRestorer {
     const { action, selectNodes } = context;
     const misbehavior = RESTORE_MISBEHAVIORS[action];
     this.liars = misbehavior ? selectNodes("next-leader") : [];
+    this.absentNames = action === "restore-without-replicas" ? selectNodes("all-replicas") : [];
     this.faultOptions = ["--fault", misbehavior ?? ""];
     this.backedUpNames = [
       ...selectNodes("all-holders"),
-      ...selectNodes("all-validators").filter(() => random.drawBoolean(50)),
+      ...selectNodes("all-validators").filter(() => !isStoreRestore(action) && random.drawBoolean(50)),
     ];
   }
 
@@ -65,11 +79,8 @@ export class ClusterRestorer {
       await controller.restartNodes(selectNodes("leader"));
     }
     const backupStartMs = getTimeMs();
-    // A validator's backup with a final block that no holder's has would halt the chain, so those come first.
-    for (const role of ["validator", "producer"])
-      await Promise.all(
-        this.backedUpNames.filter((node) => node.startsWith(role)).map((node) => this.backUpNode(node)),
-      );
+    if (isStoreRestore(action)) this.shippedHeight = await waitForShipping(controller, this.context.timeoutMs);
+    else await this.backUpNodes();
     const warningOptions = [`--accept=recipient_uncertain${this.liars.length > 0 ? ",blocks_conflict" : ""}`];
     // A second restore must also cover the placeholders of the first, and the wallets that were opened after them.
     for (const factor of action === "restore-cluster-twice" ? [1, 4] : [1]) {
@@ -82,6 +93,7 @@ export class ClusterRestorer {
       controller.writeFault(name, startMs, { faulty_nodes: this.liars });
       await controller.startNodes(this.liars);
       await recovery;
+      await controller.cluster.signalNodes(this.absentNames, "SIGCONT");
       await this.recording.generationReader.readNewGenerations();
       await retryCursors(this.recording.governor.client, cursors, this.random);
       if (action === DEFAULT_RECOVERY_ACTION) await this.resumeOpenings(placeholderOption);
@@ -97,7 +109,27 @@ export class ClusterRestorer {
   }
 
   private getBackupDirectory(name: string): string {
-    return join(this.context.controller.cluster.directory, "..", `backup-${name}`);
+    const { controller, action } = this.context;
+    return join(controller.cluster.directory, "..", `backup-${isStoreRestore(action) ? "download" : name}`);
+  }
+
+  private async backUpNodes(): Promise<void> {
+    // A validator's backup with a final block that no holder's has would halt the chain, so those come first.
+    for (const role of ["validator", "producer"])
+      await Promise.all(
+        this.backedUpNames.filter((node) => node.startsWith(role)).map((node) => this.backUpNode(node)),
+      );
+  }
+
+  private async downloadBackup(): Promise<void> {
+    const { controller, action } = this.context;
+    const { cluster } = controller;
+    const directory = this.getBackupDirectory("");
+    await removeDirectory(directory);
+    const command = ["download", `--object-stores=${cluster.getStoresFile()}`, `--output=${directory}`];
+    if (action === "restore-to-height") command.push(`--height=${this.shippedHeight}`);
+    if (controller.offloadsBlocks && this.random.drawBoolean(50)) command.push("--skip-old-blocks");
+    controller.writeEvent(await cluster.runTool(command));
   }
 
   private async backUpNode(name: string): Promise<void> {
@@ -112,14 +144,17 @@ export class ClusterRestorer {
     const { controller, selectNodes, durationMs } = this.context;
     const { cluster, writeEvent } = controller;
     await Promise.all([sleep(durationMs), this.recording.openSpareWallet()]);
-    await cluster.signalNodes(selectNodes("all-nodes"), "SIGKILL");
+    const killedNames = selectNodes("all-nodes").filter((name) => !this.absentNames.includes(name));
+    await cluster.signalNodes(this.absentNames, "SIGSTOP");
+    await cluster.signalNodes(killedNames, "SIGKILL");
     writeEvent({ kind: "cluster_restore", backup_start_ms: backupStartMs, time_ms: getTimeMs() });
     controller.restoreCount++;
     await controller.eraseNodes([...selectNodes("all-holders"), ...selectNodes("all-validators")]);
+    if (isStoreRestore(this.context.action)) await this.downloadBackup();
     for (const name of this.backedUpNames)
       writeEvent(await cluster.runTool(["restore", this.getBackupDirectory(name), "--node", name]));
     const cursors = this.recording.governor.client.forgetAnswersSince(backupStartMs);
-    await controller.startNodes(selectNodes("all-nodes").filter((name) => !this.liars.includes(name)));
+    await controller.startNodes(killedNames.filter((name) => !this.liars.includes(name)));
     await controller.startNodes(this.liars, this.faultOptions);
     return cursors;
   }

@@ -1,4 +1,4 @@
-import { isReplica } from "../format/membership.js";
+import { getRelease, isReplica } from "../format/membership.js";
 import { existsSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import type { Fault, WriteEvent } from "../history.js";
@@ -18,6 +18,8 @@ import type { NodeController } from "./node-controller.js";
 import type { Action, Episode, PlannedFault, Target } from "./schedule.js";
 import { formatFault, MISBEHAVIORS, needsGovernanceRecovery } from "./schedule.js";
 import { isSequence, SEQUENCES } from "./sequences.js";
+import { prepareActivation } from "./releases.js";
+import { injectStoreFault, waitForCompleteStores } from "./store-faults.js";
 import { selectNodes } from "./targets.js";
 import { createClockEnvironment, isClockAction } from "./system-faults.js";
 
@@ -87,12 +89,17 @@ export class FaultInjector {
     const haltingFault = faults.find(needsGovernanceRecovery);
     if (haltingFault) {
       // The holders have kept every block, so no account id is lost.
-      await this.changeInjector.recoverFromHalt(haltingFault.target === "validator-third", ["--placeholder-count=0"]);
+      const hasWitnesses = haltingFault.target === "validator-third" || haltingFault.target === "two-sites";
+      await this.changeInjector.recoverFromHalt(hasWitnesses, ["--placeholder-count=0"]);
       await this.recording.generationReader.readNewGenerations();
     }
-    const problem = (await this.waitForRecovery()) ?? (await this.waitForRestoredBlocks(faults));
+    const problem =
+      (await this.waitForRecovery()) ??
+      (await this.waitForRestoredBlocks(faults)) ??
+      (await waitForCompleteStores(this.cluster.stores, this.finalizedHeight, timeoutMs));
     this.assertRecovery(problem === undefined, `after ${description}, ${problem ?? "the cluster recovered"}`);
-    if (problem === undefined) for (const node of nodes) this.controller.endDataLoss(node.name);
+    if (problem === undefined)
+      for (const { name } of [...nodes, ...this.cluster.stores]) this.controller.endDataLoss(name);
     return problem === undefined;
   }
 
@@ -156,6 +163,8 @@ export class FaultInjector {
       else await this.controller.restartNodes(names, ["--fault", action]);
       await this.waitForRecovery();
     }
+    if (action === "activate-release")
+      await prepareActivation(this.controller, this.recording.governor, random, this.recoveryTimeoutMs);
     if (action === "restore-backup") {
       for (const name of names) {
         rmSync(this.getBackupDirectory(name), { recursive: true, force: true });
@@ -179,6 +188,12 @@ export class FaultInjector {
     const writeFault = (start_ms: number, fields: Partial<Fault>) => {
       this.controller.writeFault(describeFault(fault), start_ms, fields);
     };
+    if (target === "store" || target === "all-stores") {
+      const { stores } = this.cluster;
+      const targets = target === "store" ? [new Random(seed).drawElement(stores)] : stores;
+      if (action === "erase") this.controller.beginStoreLoss(targets);
+      return injectStoreFault(this.controller, action, describeFault(fault), targets);
+    }
     if (isMisbehavior(action) || isClockAction(action)) {
       // A restart ends a leader's view, so the only way to a faulty leader is to restart its predecessor.
       await (target === "next-leader"
@@ -247,6 +262,8 @@ export class FaultInjector {
         const status = statuses[index];
         if (!status) return [`${name} does not answer`];
         if (!status.ready || status.abstaining) return [`${name} is not ready or abstains`];
+        if (!status.version.startsWith(`${getRelease(this.client.membership)}.`))
+          return [`${name} runs ${status.version}`];
         return (status.finalized_height ?? 0) < height ? [`${name} is below height ${height}`] : [];
       });
       problem = lagging.length > 0 ? `${lagging.join(", ")} after ${this.recoveryTimeoutMs} ms` : undefined;

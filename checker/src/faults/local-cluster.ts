@@ -1,10 +1,11 @@
 import { execFile, execFileSync, spawnSync } from "node:child_process";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import type { NodeStatus } from "../format/api.js";
 import type { Assertion } from "../history.js";
-import { requireValue } from "../support/collections.js";
+import { createObjectStores, type ObjectStore, writeStoresFile } from "./object-stores.js";
+import { groupBy, requireValue } from "../support/collections.js";
 import { sendHttpRequest } from "../support/http.js";
 import { logProgress, waitUntil } from "../support/time.js";
 
@@ -43,10 +44,30 @@ function readProcessFile(pid: number | null, name: string): string {
   }
 }
 
+/** After an activation, a node's first process may only supervise a descendant. */
+function addDescendants(pids: number[]): number[] {
+  const allPids = readdirSync("/proc").map(Number).filter(Number.isInteger);
+  const childrenByPid = groupBy(allPids, (pid) => Number(/.*\) \S (\d+)/s.exec(readProcessFile(pid, "stat"))?.[1]));
+  const listTree = (pid: number): number[] => [pid, ...(childrenByPid.get(pid) ?? []).flatMap(listTree)];
+  return pids.flatMap(listTree);
+}
+
+/** A child, such as the check of a release, may have exited since it was listed. */
+function signalProcess(pid: number, signal: NodeJS.Signals): void {
+  try {
+    process.kill(pid, signal);
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code !== "ESRCH") throw error;
+  }
+}
+
 /** Controls the processes of one cluster directory, through the `proofledger` command and signals. */
 export class LocalCluster {
+  stores: ObjectStore[] = [];
+  hasInstalledRelease = false;
+
   constructor(
-    private readonly program: string,
+    readonly program: string,
     readonly directory: string,
   ) {}
 
@@ -56,7 +77,11 @@ export class LocalCluster {
     signal?: AbortSignal,
     environment: NodeJS.ProcessEnv = {},
   ): Promise<CommandResult> {
-    const allArguments = [...commandArguments, "--cluster", this.directory, "--json"];
+    const chainOption =
+      commandArguments[0] === "download"
+        ? `--genesis=${join(this.directory, "genesis.json")}`
+        : `--cluster=${this.directory}`;
+    const allArguments = [...commandArguments, chainOption, "--json"];
     return new Promise((resolve) => {
       execFile(
         this.program,
@@ -76,15 +101,38 @@ export class LocalCluster {
   }
 
   /** Creates the cluster with `genesis`, so that it needs tokens, and starts it. */
-  async start(creationOptions: string[]): Promise<void> {
-    for (const command of [
-      ["genesis", ...creationOptions],
-      ["cluster", "up"],
-    ]) {
-      const { isSuccess, output } = await this.runCommand(command);
-      if (!isSuccess) throw new Error(`proofledger ${command.join(" ")} failed: ${JSON.stringify(output)}`);
-    }
+  async start(creationOptions: string[], storeCount: number): Promise<void> {
+    await this.requireSuccess(["genesis", ...creationOptions]);
+    if (storeCount > 0) await this.startStores(storeCount);
+    await this.requireSuccess(["cluster", "up"]);
     this.reservePortBlocks();
+  }
+
+  getStoresFile(): string {
+    return join(this.directory, "object-stores.toml");
+  }
+
+  private async requireSuccess(command: string[]): Promise<void> {
+    const { isSuccess, output } = await this.runCommand(command);
+    if (!isSuccess) throw new Error(`proofledger ${command.join(" ")} failed: ${JSON.stringify(output)}`);
+  }
+
+  /** Every holder of the genesis ships to all of them. */
+  private async startStores(count: number): Promise<void> {
+    await this.requireSuccess(["config", "--host=checker"]);
+    const deployment = JSON.parse(readFileSync(join(this.directory, "deployment.json"), "utf8")) as {
+      base_port: number;
+    };
+    this.stores = createObjectStores(count, join(this.directory, ".."), deployment.base_port | (PORT_BLOCK_SIZE - 1));
+    await Promise.all(this.stores.map((store) => store.start()));
+    writeStoresFile(this.getStoresFile(), this.stores);
+    for (const name of readdirSync(join(this.directory, "config")).filter((each) => each.startsWith("producer-"))) {
+      const path = join(this.directory, "config", name);
+      writeFileSync(
+        path,
+        `object_stores_file = ${JSON.stringify(this.getStoresFile())}\n${readFileSync(path, "utf8")}`,
+      );
+    }
   }
 
   /** Listens on the last port of each block, so that no new cluster takes the block while its nodes are stopped. */
@@ -101,6 +149,7 @@ export class LocalCluster {
 
   stop(): void {
     spawnSync(this.program, ["cluster", "down", "--cluster", this.directory]);
+    for (const store of this.stores) store.sendSignal("SIGKILL");
   }
 
   listNodes(): ClusterNode[] {
@@ -123,25 +172,29 @@ export class LocalCluster {
     }
   }
 
-  /** The command line identifies the process, so a reused pid does not count. */
+  /** The command line identifies the process, so a reused pid does not count. It is empty while a node executes another release. */
   isRunning(node: ClusterNode): boolean {
-    return readProcessFile(node.pid, "cmdline").split("\0").includes(node.config_file);
+    const commandLine = readProcessFile(node.pid, "cmdline");
+    if (commandLine === "" && this.hasInstalledRelease)
+      return /^State:\s+[RSDT]/m.test(readProcessFile(node.pid, "status"));
+    return commandLine.split("\0").includes(node.config_file);
   }
 
   /** Returns once the signal has taken effect. A node without a process is skipped. */
   async signalNodes(names: string[], signal: "SIGKILL" | "SIGTERM" | "SIGSTOP" | "SIGCONT"): Promise<void> {
     const nodes = names.map((name) => this.getNode(name)).filter((node) => this.isRunning(node));
-    for (const node of nodes) if (node.pid !== null) process.kill(node.pid, signal);
-    const hasTakenEffect = ({ pid }: ClusterNode) => {
+    const nodePids = nodes.flatMap(({ pid }) => pid ?? []);
+    const pids = this.hasInstalledRelease ? addDescendants(nodePids) : nodePids;
+    // A supervisor passes SIGTERM on to its successor, and SIGKILL ends both.
+    const isPause = signal === "SIGSTOP" || signal === "SIGCONT";
+    for (const pid of isPause ? pids : nodePids) signalProcess(pid, signal);
+    const hasTakenEffect = (pid: number) => {
       const status = readProcessFile(pid, "status");
       // A zombie's other threads may still hold its files and ports.
       const hasExited = status === "" || (/^State:\s+Z/m.test(status) && /^Threads:\s+1$/m.test(status));
-      return (
-        hasExited ||
-        ((signal === "SIGSTOP" || signal === "SIGCONT") && /^State:\s+T/m.test(status) === (signal === "SIGSTOP"))
-      );
+      return hasExited || (isPause && /^State:\s+T/m.test(status) === (signal === "SIGSTOP"));
     };
-    if (!(await waitUntil(() => nodes.every(hasTakenEffect), 60_000))) {
+    if (!(await waitUntil(() => pids.every(hasTakenEffect), 60_000))) {
       throw new Error(`${signal} had no effect on one of ${names.join(", ")} within 60 s`);
     }
   }

@@ -11,8 +11,16 @@ import {
   type Governor,
 } from "../recorder/governor.js";
 import { createRange, requireValue } from "../support/collections.js";
+import { getNextRelease } from "./releases.js";
 
-export const MEMBERSHIP_ACTIONS = ["change-stake", "rotate-keys", "append", "remove", "replace"] as const;
+export const MEMBERSHIP_ACTIONS = [
+  "change-stake",
+  "rotate-keys",
+  "append",
+  "remove",
+  "replace",
+  "activate-release",
+] as const;
 export type MembershipAction = (typeof MEMBERSHIP_ACTIONS)[number];
 
 export interface MembershipPlan {
@@ -67,6 +75,8 @@ export function planMembershipFault(action: MembershipAction, names: string[], g
         followUp: createReplacement(membership, newSeeds),
         newSeeds,
       };
+    case "activate-release":
+      return { alternatives: [{ release: getNextRelease(membership) }] };
     case "replace":
       return { alternatives: [createReplacement(membership, newSeeds)], newSeeds };
   }

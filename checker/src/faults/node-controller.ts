@@ -5,8 +5,11 @@ import { DiskScanner } from "../recorder/disk-scanner.js";
 import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
 import { removeDirectory, replaceDirectory } from "./disk-damage.js";
 import type { ClusterNode, LocalCluster } from "./local-cluster.js";
+import type { ObjectStore } from "./object-stores.js";
 
 const SCAN_INTERVAL_MS = 100;
+/** A scan blocks the recorder, so the interval is at least this multiple of its duration. */
+const SCAN_INTERVAL_FACTOR_MIN = 5;
 
 function isHolder({ role }: ClusterNode): boolean {
   return role === "producer" || role === "archive";
@@ -22,9 +25,11 @@ export class NodeController {
   /** By holder. */
   private readonly openLosses = new Map<string, { startMs: number; endsAtReadiness: boolean }>();
 
+  /** With `offloadsBlocks`, an object store counts as a disk. */
   constructor(
     readonly cluster: LocalCluster,
     readonly writeEvent: WriteEvent,
+    readonly offloadsBlocks: boolean,
   ) {
     this.scanner = new DiskScanner(writeEvent);
   }
@@ -32,9 +37,13 @@ export class NodeController {
   /** Scans the disks and polls the readiness of the holders under repair until `task` ends. */
   async scanDisksDuring(task: Promise<void>): Promise<void> {
     const hasEnded = task.then(() => true);
-    while (!(await Promise.race([hasEnded, sleep(SCAN_INTERVAL_MS, false)]))) {
+    let intervalMs = SCAN_INTERVAL_MS;
+    while (!(await Promise.race([hasEnded, sleep(intervalMs, false)]))) {
+      const startMs = getTimeMs();
       this.scanDisks();
-      await Promise.all([...this.openLosses.keys()].map((name) => this.pollReadiness(name)));
+      intervalMs = Math.max(SCAN_INTERVAL_MS, SCAN_INTERVAL_FACTOR_MIN * (getTimeMs() - startMs));
+      const repairs = [...this.openLosses].filter(([, loss]) => loss.endsAtReadiness);
+      await Promise.all(repairs.map(([name]) => this.pollReadiness(name)));
     }
     this.scanDisks();
     for (const [node, { startMs }] of this.openLosses) this.writeEvent({ kind: "data_loss", node, start_ms: startMs });
@@ -45,6 +54,11 @@ export class NodeController {
     for (const name of names.filter((each) => isHolder(this.cluster.getNode(each)))) {
       this.openLosses.set(name, { startMs: this.openLosses.get(name)?.startMs ?? getTimeMs(), endsAtReadiness });
     }
+  }
+
+  beginStoreLoss(stores: ObjectStore[]): void {
+    if (!this.offloadsBlocks) return;
+    for (const { name } of stores) this.openLosses.set(name, { startMs: getTimeMs(), endsAtReadiness: false });
   }
 
   endDataLoss(node: string): void {
@@ -111,6 +125,6 @@ export class NodeController {
   }
 
   private scanDisks(): void {
-    this.scanner.scanDisks(this.cluster.listNodes().filter(isHolder));
+    this.scanner.scanDisks(this.cluster.listNodes().filter(isHolder), this.offloadsBlocks ? this.cluster.stores : []);
   }
 }

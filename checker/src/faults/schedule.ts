@@ -1,6 +1,6 @@
 import { UsageError } from "../options.js";
 import type { Random } from "../support/random.js";
-import { isClusterRestore, RESTORE_MISBEHAVIORS, type RestoreAction } from "./cluster-restore.js";
+import { isClusterRestore, isStoreRestore, RESTORE_MISBEHAVIORS, type RestoreAction } from "./cluster-restore.js";
 import { DISK_DAMAGES } from "./disk-damage.js";
 import type { MembershipAction } from "./membership-faults.js";
 import { FOLLOWER_MISBEHAVIORS, isSequence, type SequenceAction } from "./sequences.js";
@@ -21,7 +21,7 @@ export type Action =
   | (typeof DISK_DAMAGES)[number]
   | (typeof MISBEHAVIORS)[number];
 
-/** `validator-minority` has under a third of the stake, and `validator-third` the least that leaves no quorum. */
+/** `validator-minority` has under a third of the stake, and `validator-third` the least that leaves no quorum. `site` is the leader's. */
 export type Target =
   | "leader"
   | "next-leader"
@@ -33,6 +33,10 @@ export type Target =
   | "replica"
   | "all-replicas"
   | "all-aggregators"
+  | "store"
+  | "all-stores"
+  | "site"
+  | "two-sites"
   | "prover"
   | "all-provers"
   | "governance"
@@ -55,10 +59,18 @@ export interface Episode {
   durationMs: number;
 }
 
+interface OptionalNodes {
+  hasReplicas: boolean;
+  hasStores: boolean;
+}
+
 function combine(actions: readonly Action[], targets: readonly Target[]): PlannedFault[] {
   return actions.flatMap((action) => targets.map((target) => ({ action, target })));
 }
 
+const BACKUP_RESTORES = Object.keys(RESTORE_MISBEHAVIORS)
+  .filter(isClusterRestore)
+  .filter((action) => !isStoreRestore(action) && action !== "restore-without-replicas");
 const STOPS = ["kill", "pause"] as const;
 const PRODUCER_FAULTS = [
   ...combine(["terminate"], ["leader", "all-producers"]),
@@ -75,6 +87,7 @@ const VALIDATOR_FAULTS = [
 const HALTING_FAULTS = [
   ...combine(["erase", "restore-old-copy", "restore-backup"], ["validator-third", "all-validators"]),
   ...combine(["roll-back"], ["all-nodes"]),
+  ...combine(["erase"], ["two-sites"]),
 ];
 const OTHER_FAULTS = [
   ...HALTING_FAULTS,
@@ -82,10 +95,10 @@ const OTHER_FAULTS = [
   ...combine(["delay-syncs", "lose-tail"], ["all-holders"]),
   ...combine(["isolate"], ["leader", "follower"]),
   ...combine(Object.keys(FOLLOWER_MISBEHAVIORS).filter(isSequence), ["follower"]),
-  ...combine(Object.keys(RESTORE_MISBEHAVIORS).filter(isClusterRestore), ["all-nodes"]),
+  ...combine(BACKUP_RESTORES, ["all-nodes"]),
   ...combine(["drop-tail"], ["leader"]),
   ...combine(["erase-signers"], ["all-followers"]),
-  ...combine(STOPS, ["prover", "all-provers", "all-nodes"]),
+  ...combine(STOPS, ["prover", "all-provers", "all-nodes", "site", "two-sites"]),
   ...combine(["join"], ["new-validator", "new-producer", "new-archive", "new-prover"]),
 ];
 const MEMBERSHIP_FAULTS = [
@@ -101,7 +114,15 @@ const BOUNDARY_FAULTS = [
 const REPLICA_FAULTS = [
   ...combine([...STOPS, "terminate"], ["replica", "all-replicas"]),
   ...combine(DISK_DAMAGES, ["replica"]),
+  ...combine(["restore-without-replicas"], ["all-nodes"]),
 ];
+const STORE_FAULTS = [
+  ...combine(STOPS, ["store", "all-stores"]),
+  ...combine(["erase"], ["store"]),
+  ...combine(["restore-from-stores", "restore-to-height"], ["all-nodes"]),
+];
+/** Only `--faults` has these. After an activation, a lying member's test program would pass the node to an honest one. */
+const EXPLICIT_FAULTS = [...combine(STOPS, ["all-aggregators"]), ...combine(["activate-release"], ["governance"])];
 const ALL_FAULTS = [...PRODUCER_FAULTS, ...VALIDATOR_FAULTS, ...OTHER_FAULTS, ...MEMBERSHIP_FAULTS];
 
 export function formatFault({ action, target }: PlannedFault): string {
@@ -113,7 +134,7 @@ export function needsGovernanceRecovery(fault: PlannedFault): boolean {
 }
 
 function parseFault(name: string): PlannedFault {
-  const faults = [...ALL_FAULTS, ...REPLICA_FAULTS, ...combine(STOPS, ["all-aggregators"])];
+  const faults = [...ALL_FAULTS, ...REPLICA_FAULTS, ...STORE_FAULTS, ...EXPLICIT_FAULTS];
   const fault = faults.find((candidate) => formatFault(candidate) === name);
   if (!fault) throw new UsageError(`unknown fault ${name}; expected one of ${faults.map(formatFault).join(", ")}`);
   return fault;
@@ -130,12 +151,12 @@ export function parseEpisodes(text: string): PlannedFault[][] {
 }
 
 /** Every fault occurs once, and some also get a simultaneous fault of the other role. */
-function drawRound(random: Random, hasReplicas: boolean): PlannedFault[][] {
-  const faults = hasReplicas ? [...ALL_FAULTS, ...REPLICA_FAULTS] : ALL_FAULTS;
+function drawRound(random: Random, { hasReplicas, hasStores }: OptionalNodes): PlannedFault[][] {
+  const faults = [...ALL_FAULTS, ...(hasReplicas ? REPLICA_FAULTS : []), ...(hasStores ? STORE_FAULTS : [])];
   return random.drawSample(faults, faults.length).map((fault) => {
     if (MEMBERSHIP_FAULTS.includes(fault))
       return random.drawBoolean(30) ? [fault] : [fault, random.drawElement(BOUNDARY_FAULTS)];
-    if (OTHER_FAULTS.includes(fault) || random.drawBoolean(50)) return [fault];
+    if (OTHER_FAULTS.includes(fault) || isClusterRestore(fault.action) || random.drawBoolean(50)) return [fault];
     return [fault, random.drawElement(PRODUCER_FAULTS.includes(fault) ? VALIDATOR_FAULTS : PRODUCER_FAULTS)];
   });
 }
@@ -143,11 +164,11 @@ function drawRound(random: Random, hasReplicas: boolean): PlannedFault[][] {
 /** Yields `fixedEpisodes` once if they are given, and otherwise random episodes without end. */
 export function* generateEpisodes(
   random: Random,
-  fixedEpisodes?: PlannedFault[][],
-  hasReplicas = false,
+  fixedEpisodes: PlannedFault[][] | undefined,
+  optionalNodes: OptionalNodes,
 ): Generator<Episode> {
   do {
-    for (const faults of fixedEpisodes ?? drawRound(random, hasReplicas)) {
+    for (const faults of fixedEpisodes ?? drawRound(random, optionalNodes)) {
       // A pause of 7 s outlasts the timeout of idle connections.
       yield { faults, durationMs: random.drawElement([1500, 2500, 2500, 4000, 7000]) };
     }

@@ -394,6 +394,10 @@ export interface NodeStatus {
   attesting?: number;
   abstaining?: number;
   omitted_blocks?: number;
+  offloaded_height?: number;
+  version: string;
+  ready_releases?: string;
+  [storeField: `object_store_${string}`]: number | undefined;
 }
 
 export interface Validator {

@@ -30,6 +30,8 @@ const ORIGINAL_SIZE = 12;
 const CURRENCY_CODE_SIZE = 3;
 /** Of a validator, a producer and a prover, without the address. */
 const MEMBER_SIZES = [184, 37, 36];
+const AGGREGATOR_SIZE = 36;
+const RELEASE_SIZE = 8;
 const POLICY_SIZE = 12;
 const KEY_SIZE = 32;
 const SIGNATURE_SIZE = 64;
@@ -48,17 +50,21 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
   const readBytes = (size: number) => data.subarray(offset, (offset += size));
   const readCount = () => readBytes(4).readUInt32LE();
   const readBoolean = () => readBytes(1).readUInt8() === 1;
-  const skipMembershipDelta = () => {
-    for (const memberSize of MEMBER_SIZES) {
-      for (let count = readCount(); count > 0; count--) {
-        readBytes(4);
-        if (!readBoolean()) continue;
-        readBytes(memberSize);
-        readBytes(readCount());
-      }
+  const skipSlotUpdates = (memberSize: number) => {
+    for (let count = readCount(); count > 0; count--) {
+      readBytes(4);
+      if (!readBoolean()) continue;
+      readBytes(memberSize);
+      readBytes(readCount());
     }
+  };
+  const skipMembershipDelta = () => {
+    MEMBER_SIZES.forEach(skipSlotUpdates);
     if (readBoolean()) readBytes(POLICY_SIZE);
-    if (readBoolean()) readBytes(readCount() * KEY_SIZE + 4);
+    const presenceBits = readBytes(1).readUInt8();
+    if (presenceBits & 1) readBytes(readCount() * KEY_SIZE + 4);
+    if (presenceBits & 2) skipSlotUpdates(AGGREGATOR_SIZE);
+    if (presenceBits & 4) readBytes(RELEASE_SIZE);
   };
   const skipRoleAssignments = () => {
     for (let count = readCount(); count > 0; count--) {

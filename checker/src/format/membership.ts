@@ -60,6 +60,10 @@ function encodeGovernance({ keys, threshold }: NonNullable<Delta["governance"]>)
   return [encodeList(keys, (key) => [parseHex(key)]), encodeUint32(threshold)];
 }
 
+export function getRelease({ release = "0.3" }: Membership): string {
+  return release;
+}
+
 export function parseRelease(release: string): number[] {
   return release.split(".").map(Number);
 }

@@ -43,6 +43,19 @@ function listBlockFiles(directory: string): string[] {
   });
 }
 
+/** MinIO keeps each object in a directory with its key: `CHAIN_ID/v1/blocks/SEGMENT/HEIGHT-ORDERING_ID`. */
+export function listStoredBlocks(bucketDirectory: string): string[] {
+  const listPaths = (directory: string) =>
+    readUnlessRemoved(() => readdirSync(directory)).map((name) => join(directory, name));
+  const segments = listPaths(bucketDirectory).flatMap((chain) => listPaths(join(chain, "v1", "blocks")));
+  return segments
+    .flatMap((segment) => readUnlessRemoved(() => readdirSync(segment)))
+    .map((name) => {
+      const [height = "", orderingId = ""] = name.split("-");
+      return formatBlockKey(Number(height), orderingId);
+    });
+}
+
 interface ScannedHolder {
   name: string;
   pid: number | null;
@@ -57,10 +70,12 @@ export class DiskScanner {
 
   constructor(private readonly writeEvent: WriteEvent) {}
 
-  scanDisks(holders: ScannedHolder[]): void {
+  scanDisks(holders: ScannedHolder[], stores: { name: string; bucketDirectory: string }[] = []): void {
     const time_ms = getTimeMs();
     const previous = this.blockKeysByNode;
     const current = new Map(holders.map((holder) => [holder.name, this.scanDisk(holder)]));
+    // The stores come last, because a holder deletes a block only after they have it.
+    for (const { name, bucketDirectory } of stores) current.set(name, new Set(listStoredBlocks(bucketDirectory)));
     const subtractKeys = (first = new Set<string>(), second = new Set<string>()) =>
       [...first].filter((key) => !second.has(key));
     const changes = [...new Set([...previous.keys(), ...current.keys()])].map((node) => ({

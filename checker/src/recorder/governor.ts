@@ -149,7 +149,7 @@ export class Governor {
     ]);
   }
 
-  private signChange(delta: Delta, chainId = this.client.chain.chainId): MembershipChange {
+  signChange(delta: Delta, chainId = this.client.chain.chainId): MembershipChange {
     return { delta, signatures: this.createSignatures(computeGovernanceMessage(chainId, delta)) };
   }
 

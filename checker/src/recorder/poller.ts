@@ -32,6 +32,7 @@ export async function pollNode(
             5,
           ),
           client.fetchAccount(node, transaction.sender),
+          client.fetchStaleAccount(node, transaction.sender),
           client.submit(node, transaction, "pending"),
         ]);
       }

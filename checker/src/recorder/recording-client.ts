@@ -257,6 +257,10 @@ export class RecordingClient {
     return this.send(node, { type: "account", account_id: accountId }, `accounts/${accountId}`);
   }
 
+  fetchStaleAccount(node: Endpoint, accountId: number): Promise<HttpResponse> {
+    return this.send(node, { type: "stale_account", account_id: accountId }, `accounts/${accountId}?allow_stale=true`);
+  }
+
   async fetchRegistry(node: Endpoint): Promise<HttpResponse> {
     const response = await this.send(node, { type: "registry" }, "registry");
     if (response.status !== 200) return response;

@@ -1,6 +1,7 @@
 import { Agent, request } from "node:http";
 import * as https from "node:https";
 import { json } from "node:stream/consumers";
+import { createSecureContext } from "node:tls";
 
 /** `status` is 0 if no JSON response arrived, and `body` then describes the error. */
 export interface HttpResponse {
@@ -11,7 +12,15 @@ export interface HttpResponse {
 // Idle connections are closed before the server's 30 s timeout.
 const AGENT_OPTIONS = { keepAlive: true, timeout: 10_000 };
 const plainAgent = new Agent(AGENT_OPTIONS);
-const tlsAgent = new https.Agent(AGENT_OPTIONS);
+const tlsAgentsByCa = new Map<string | undefined, https.Agent>();
+
+/** Each timeout costs a new connection, so all share one TLS context, which is slow to create. */
+function getTlsAgent(ca: string | undefined): https.Agent {
+  const agent =
+    tlsAgentsByCa.get(ca) ?? new https.Agent({ ...AGENT_OPTIONS, secureContext: createSecureContext({ ca }) });
+  tlsAgentsByCa.set(ca, agent);
+  return agent;
+}
 
 /** An API token, and the certificates to trust instead of the system's. */
 export interface Credentials {
@@ -37,8 +46,10 @@ export function sendHttpRequest(
     const authorization = credentials?.token ? { authorization: `Bearer ${credentials.token}` } : {};
     const headers = { "content-type": "application/json", ...authorization };
     const target = credentials ? url.replace(/^http:/, "https:") : url;
-    const [send, agent] = target.startsWith("https:") ? [https.request, tlsAgent] : [request, plainAgent];
-    const options = { agent, method, headers, ca: credentials?.ca, signal: AbortSignal.timeout(timeoutMs) };
+    const [send, agent] = target.startsWith("https:")
+      ? [https.request, getTlsAgent(credentials?.ca)]
+      : [request, plainAgent];
+    const options = { agent, method, headers, signal: AbortSignal.timeout(timeoutMs) };
     const outgoing = send(target, options, (incoming) => {
       json(incoming).then((parsed) => {
         resolve({ status: incoming.statusCode ?? 0, body: parsed });
