@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/hex.hpp"
+#include "base/shared_lru_cache.hpp"
 
 namespace proofledger {
 namespace {
@@ -27,25 +28,48 @@ BlsUncompressedSignature serialize_point(const blst_p2& point) {
   return signature;
 }
 
-blst_p2 sign_with_tag(const blst_scalar& scalar, ByteSpan message, std::string_view tag) {
-  blst_p2 point;
-  blst_hash_to_g2(&point, message.data(), message.size(), as_byte_span(tag).data(), tag.size());
-  blst_sign_pk_in_g1(&point, &point, &scalar);
-  return point;
-}
-
 blst_p2 make_projective(const blst_p2_affine& affine) {
   blst_p2 point;
   blst_p2_from_affine(&point, &affine);
   return point;
 }
 
-/// blst checks the subgroup membership of both points.
+/// A validator signs each ballot's digest and then verifies its certificate, and an aggregator verifies many sums of
+/// one digest, so recent results are cached. Messages are public.
+blst_p2_affine hash_to_curve(ByteSpan message, std::string_view tag) {
+  constexpr size_t cached_point_count = 8;
+  static SharedLruCache<std::pair<std::string_view, Bytes>, blst_p2_affine> cache(cached_point_count);
+  const std::pair key(tag, Bytes(message.begin(), message.end()));
+  if (const auto cached = cache.find_value(key)) return *cached;
+  blst_p2 point;
+  blst_hash_to_g2(&point, message.data(), message.size(), as_byte_span(tag).data(), tag.size());
+  blst_p2_affine affine;
+  blst_p2_to_affine(&affine, &point);
+  cache.insert_value(key, std::make_shared<const blst_p2_affine>(affine));
+  return affine;
+}
+
+blst_p2 sign_with_tag(const blst_scalar& scalar, ByteSpan message, std::string_view tag) {
+  blst_p2 point = make_projective(hash_to_curve(message, tag));
+  blst_sign_pk_in_g1(&point, &point, &scalar);
+  return point;
+}
+
+/// Checks the subgroup membership of both points, and that e(key, hash) * e(-generator, signature) is 1.
 bool verify_with_tag(const blst_p1_affine& key, const blst_p2_affine& signature, ByteSpan message,
                      std::string_view tag) {
-  return !blst_p1_affine_is_inf(&key) && !blst_p2_affine_is_inf(&signature) &&
-         blst_core_verify_pk_in_g1(&key, &signature, true, message.data(), message.size(), as_byte_span(tag).data(),
-                                   tag.size()) == BLST_SUCCESS;
+  if (blst_p1_affine_is_inf(&key) || blst_p2_affine_is_inf(&signature) || !blst_p1_affine_in_g1(&key) ||
+      !blst_p2_affine_in_g2(&signature)) {
+    return false;
+  }
+  const blst_p2_affine hash = hash_to_curve(message, tag);
+  const std::array g2_points{&hash, &signature};
+  const std::array g1_points{&key, &BLS12_381_NEG_G1};
+  blst_fp12 product;
+  // Unlike blst_core_verify_pk_in_g1(), this shares the squarings of the two Miller loops.
+  blst_miller_loop_n(&product, g2_points.data(), g1_points.data(), g1_points.size());
+  blst_final_exp(&product, &product);
+  return blst_fp12_is_one(&product);
 }
 
 }  // namespace
