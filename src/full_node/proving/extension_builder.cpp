@@ -7,8 +7,8 @@ namespace {
 
 /// A slower merge would not finish between two proposals.
 constexpr Duration merged_child_cost_max = 20ms;
-/// Slow merges leave alone the proofs of the next two extensions, which keep the relays busy meanwhile.
-constexpr size_t reserved_proof_count = 2 * extension_proof_count_max;
+/// The shortest merges leave the fewest proven blocks out of the next extension.
+constexpr size_t slow_merge_arity = 2;
 
 }  // namespace
 
@@ -47,8 +47,11 @@ std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockRefer
   const Height last_height =
       std::min({proven_height, pipeline.get_committed_height(), custody_.get_available_height(),
                 parent.height + extension_header_count_max, order_tip ? order_tip->height : UINT64_MAX});
+  // The leader pauses after each large proof that it proposes, and the merges of that time give the next single one.
+  // The first rounds of a view may need several, to reach the locked blocks.
+  const size_t proof_count_max = has_slow_merges() && order_tip ? 1 : extension_proof_count_max;
   std::vector<const Proof*> proofs;
-  for (Height height = parent.height; height < last_height && proofs.size() < extension_proof_count_max;) {
+  for (Height height = parent.height; height < last_height && proofs.size() < proof_count_max;) {
     const Proof& proof = find_longest_proof(height, last_height);
     const Height end_height = proof.statement.end.sealed_block.height;
     // A slow merge is lost once a part of it is proposed.
@@ -104,13 +107,13 @@ Height ExtensionBuilder::find_merge_end(Height height) const {
 void ExtensionBuilder::start_slow_merges(Height last_height) {
   // The boundaries of a run of finished proofs.
   std::vector<Height> heights{std::max(proposed_height_, context_.pipeline.get_finalized_height())};
-  for (size_t index = 0; heights.back() < last_height; ++index) {
+  while (heights.back() < last_height) {
     const Height end_height = find_merge_end(heights.back());
     if (end_height > last_height) return;
-    if (index < reserved_proof_count || slow_merges_.contains(heights.back())) heights.clear();
+    if (slow_merges_.contains(heights.back())) heights.clear();
     heights.push_back(end_height);
     std::erase_if(heights, [&](Height height) { return end_height - height > extension_header_count_max; });
-    if (heights.size() <= context_.costs.get_merge_arity()) continue;
+    if (heights.size() <= slow_merge_arity) continue;
     slow_merges_[heights.front()] = end_height;
     start_merge(heights.front(), end_height, [this, height = heights.front()] { slow_merges_.erase(height); });
     heights = {end_height};

@@ -36,7 +36,7 @@ class ExtensionBuilder {
 
  private:
   bool has_slow_merges() const;
-  /// Merges runs of waiting proofs concurrently, so the number of levels grows until proposals keep up with blocks.
+  /// Merges pairs of waiting proofs concurrently, so the number of levels grows until proposals keep up with blocks.
   void start_slow_merges(Height last_height);
   /// Returns the last height of the longest proof, finished or not, that begins after `height`.
   Height find_merge_end(Height height) const;

@@ -52,17 +52,27 @@ TEST(ProvingTest, BacklogKeepsAllProversBusyWhenTheLeaderDies) {
 }
 
 // A tenth of the peak, with blocks and provers in proportion. On one thread, each segment alone would take 49 s.
+ProvingBenchmarkReport run_real_prover_benchmark(bool has_relays) {
+  return run_proving_benchmark({.scale = 256,
+                                .transfers_per_second = 15'000,
+                                .prover_count = 48,
+                                .prover_thread_count = 16,
+                                .warm_up_duration = 10s,
+                                .sample_interval = 20ms,
+                                .duration = 20s,
+                                .profile_name = "whir",
+                                .has_relays = has_relays,
+                                .producer = {.segment_size = 4096, .block_size_max = 6144}});
+}
+
 TEST(ProvingTest, SharedProofsOfARealProverAreFinalWithin15Seconds) {
-  const auto report = run_proving_benchmark({.scale = 256,
-                                             .transfers_per_second = 15'000,
-                                             .prover_count = 48,
-                                             .prover_thread_count = 16,
-                                             .warm_up_duration = 10s,
-                                             .sample_interval = 20ms,
-                                             .duration = 20s,
-                                             .profile_name = "whir",
-                                             .producer = {.segment_size = 4096, .block_size_max = 6144}});
-  EXPECT_LT(report.finality_p99_ms, 15'000);
+  EXPECT_LT(run_real_prover_benchmark(/*has_relays=*/false).finality_p99_ms, 15'000);
+}
+
+TEST(ProvingTest, ProofsThatArePacedForHomeLinksAreFinalWithin20Seconds) {
+  const ProvingBenchmarkReport report = run_real_prover_benchmark(/*has_relays=*/true);
+  EXPECT_LT(report.finality_p99_ms, 20'000);
+  EXPECT_LT(report.validator_mbit_s, 0.6);
 }
 
 }  // namespace
