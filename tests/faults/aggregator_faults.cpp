@@ -1,4 +1,4 @@
-// Aggregators that withhold or falsify what they pass on, and a validator that makes their sums overlap.
+// Aggregators that withhold, delay or falsify what they pass on, and a validator that makes their sums overlap.
 
 #include <set>
 
@@ -27,6 +27,22 @@ class MessageDropper final : public ForwardingTransport {
   uint64_t sent_count_;
   uint64_t dropped_count_;
   std::map<NodeId, uint64_t> message_counts_;
+};
+
+class SumDelayer final : public ForwardingTransport {
+ public:
+  explicit SumDelayer(const FaultContext& context)
+      : ForwardingTransport(context.runtime.transport), scheduler_(context.runtime.scheduler) {}
+
+  bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    if (channel != Channel::consensus || !has_alternative_tag<ConsensusMessage, VoteSum>(*message))
+      return ForwardingTransport::send(peer, channel, std::move(message));
+    scheduler_.schedule(300ms, [this, peer, channel, message] { ForwardingTransport::send(peer, channel, message); });
+    return true;
+  }
+
+ private:
+  Scheduler& scheduler_;
 };
 
 class SumInflater final : public ForwardingTransport {
@@ -78,6 +94,10 @@ std::unique_ptr<Transport> create_multiple_voter(const FaultContext& context) {
 
 std::unique_ptr<Transport> create_sum_dropper(const FaultContext& context) {
   return std::make_unique<MessageDropper<VoteSum>>(context, 0, 1);
+}
+
+std::unique_ptr<Transport> create_sum_delayer(const FaultContext& context) {
+  return std::make_unique<SumDelayer>(context);
 }
 
 std::unique_ptr<Transport> create_proposal_withholder(const FaultContext& context) {

@@ -9,9 +9,9 @@ namespace proofledger {
 namespace {
 
 constexpr size_t ballot_count_max = 4 * pipeline_depth;
-/// The leader receives at most one sum in this time for each open ballot, from all aggregators together.
+/// A collector receives at most one sum in this time for each open ballot, from all aggregators together.
 constexpr Duration leader_sum_interval = 500us;
-/// The votes for a closed ballot only show the leader that their validators are online.
+/// The votes for a closed ballot go only to the leader, and show it that their validators are online.
 constexpr Duration closed_send_interval = 100ms;
 constexpr Duration penalty_duration = 1h;
 
@@ -66,9 +66,11 @@ void VoteSummer::update_ballots(const SyncState& state) {
       continue;
     }
     if (ballots_.size() == ballot_count_max) ballots_.pop_front();
+    const NodeId leader = make_producer_id(context_.chain.get_leader(rank.view));
+    const bool is_join = rank.round == 0;
     ballots_.push_back(std::make_shared<Ballot>(
         Ballot{.digest = digest,
-               .leader = make_producer_id(context_.chain.get_leader(rank.view)),
+               .collectors = is_join ? std::vector{leader} : context_.topology.list_collectors(leader),
                .received_voters = SignerSet::create_empty(context_.chain.membership.validators.size())}));
   }
 }
@@ -105,7 +107,10 @@ void VoteSummer::flush_when_due(const std::shared_ptr<Ballot>& ballot) {
         for (VoteSum& sum : result.sums) {
           record_trace_event("votes_aggregated", get_trace_key(sum.digest.bytes), sum.signers.size());
           vote_count_ += sum.signers.size();
-          context_.send(ballot->leader, std::move(sum));
+          const SharedBytes message = encode_consensus_message(std::move(sum));
+          for (const NodeId collector :
+               std::span(ballot->collectors).first(ballot->is_open ? ballot->collectors.size() : 1))
+            context_.links.send(collector, message);
         }
         for (const uint16_t signer : result.invalid_signers) {
           context_.runtime.logger.warn("ignoring the votes of {}: invalid signature",

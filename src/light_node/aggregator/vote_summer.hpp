@@ -8,7 +8,7 @@
 
 namespace proofledger {
 
-/// Verifies the votes of an aggregator's subscribers in batches, and sends each batch to the ballot's leader as one
+/// Verifies the votes of an aggregator's subscribers in batches, and sends each batch to the ballot's collectors as one
 /// VoteSum. No validator is in two sums of one ballot, and every sum is valid by itself.
 class VoteSummer {
  public:
@@ -25,7 +25,8 @@ class VoteSummer {
  private:
   struct Ballot {
     Hash digest;
-    NodeId leader;
+    /// The leader is first.
+    std::vector<NodeId> collectors;
     SignerSet received_voters;
     /// Each has one signer.
     std::vector<VoteSum> queued_votes;

@@ -12,6 +12,8 @@ namespace {
 /// A producer's votes have mostly waited at a relay already, and it has the cores to verify more often.
 constexpr int producer_flush_divisor = 4;
 constexpr Duration lock_proof_offer_delay = 1s;
+/// The relays carry every round that is a multiple of this, which shows whether they work and whether they are faster.
+constexpr uint64_t relayed_round_interval = 16;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
                              (context.self.role == NodeRole::producer ? producer_flush_divisor : 1),
            .provisional_interval = context.select_provisional_interval(),
            .is_relay = context.self.role == NodeRole::validator,
+           .is_producer = context.self.role == NodeRole::producer,
            .send_up =
                [this](VoteBatch batch) { context_.links.send_to_parents(encode_consensus_message(std::move(batch))); },
            .on_quorum = [this](const Hash& digest, const AggregateSignature& sum) { adopt_quorum(digest, sum); }}),
@@ -191,6 +194,7 @@ void Follower::adopt_view_certificate(NodeId source, const ViewCertificate& cert
   if (view <= get_certified_view() || view < certificates_.get_highest_rank().view) return;
   context_.links.send_down(encode_consensus_message(certificate), source);
   view_certificate_ = certificate;
+  are_relays_bypassed_ = false;
   view_limiter_.trust_view(view);
   joins_.close_ballots(view);
   for (const auto& [round, entry] : proposals_.get_entries()) aggregator_.close_ballot(entry->digest);
@@ -209,8 +213,13 @@ void Follower::adopt_proposal(NodeId source, SignedProposal proposal, const Vote
   record_trace_event(source == context_.self ? "proposal_sent" : "proposal_received",
                      get_trace_key(entry->digest.bytes));
   entry->signed_proposal = std::move(proposal);
-  context_.links.send_proposal_down(entry->message,
-                                    encode_consensus_message(ProposalAnnouncement{{vote.rank, entry->digest}}), source);
+  entry->arrival_time = context_.get_time();
+  entry->bypasses_relays =
+      are_relays_bypassed_ && source.role == NodeRole::aggregator && vote.rank.round % relayed_round_interval != 0;
+  context_.links.send_proposal_down(
+      entry->message,
+      entry->bypasses_relays ? nullptr : encode_consensus_message(ProposalAnnouncement{{vote.rank, entry->digest}}),
+      source);
   forwarder_.note_proposal(vote);
   proposals_.add_entry(entry);
   if (vote.rank > certificates_.get_highest_rank()) aggregator_.open_ballot(entry->digest, source == context_.self);
@@ -228,6 +237,7 @@ void Follower::adopt_proposal(NodeId source, SignedProposal proposal, const Vote
 void Follower::adopt_join_request(NodeId source, JoinRequest request) {
   context_.links.send_down(encode_consensus_message(request), source);
   aggregator_.set_verification_deferred(false);
+  are_relays_bypassed_ = false;
   joins_.add_request(std::move(request), source == context_.self);
   const Hash digest = get_pending_join()->digest;
   verify_certificate(QuorumCertificate(joins_.get_pending()->request.base),
@@ -321,6 +331,7 @@ void Follower::publish_certificate(const QuorumCertificate& certificate) {
 
 void Follower::forward_heartbeat(NodeId source, const SignedHeartbeat& heartbeat) {
   aggregator_.set_verification_deferred(heartbeat.heartbeat.defers_verification && !get_pending_join());
+  are_relays_bypassed_ = heartbeat.heartbeat.bypasses_relays && !get_pending_join();
   // The heartbeat names the certificate, so every validator would request it.
   forwarder_.send_held_certificate();
   context_.links.send_heartbeat_down(encode_consensus_message(heartbeat), source);

@@ -122,6 +122,8 @@ class Follower {
   /// Returns true if an earlier epoch has shown that no previous process of this node ran the current one.
   bool is_first_process() const { return restart_.is_first_process(); }
   const RestartTracker& get_restart_tracker() const { return restart_; }
+  /// See Heartbeat::bypasses_relays. A view change ends the bypass.
+  bool are_relays_bypassed() const { return are_relays_bypassed_; }
   SyncState get_sync_state() const;
   VoteAggregator& get_aggregator() { return aggregator_; }
   const VoteAggregator& get_aggregator() const { return aggregator_; }
@@ -199,6 +201,7 @@ class Follower {
   /// Reports up to this view are ignored until next_view_report_time_.
   View reported_view_ = 0;
   TimePoint next_view_report_time_ = TimePoint::min();
+  bool are_relays_bypassed_ = false;
   bool is_updating_ = false;
   bool needs_update_ = false;
 };

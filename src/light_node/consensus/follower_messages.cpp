@@ -304,11 +304,12 @@ Status Follower::handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_hea
   if (!guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_leader_signature(
       context_.chain, heartbeat.view, hash_heartbeat(context_.chain, heartbeat), signed_heartbeat.signature));
-  const size_t bitmap_size = SignerSet::create_empty(context_.chain.membership.validators.size()).bits.size();
+  const size_t validator_count = context_.chain.membership.validators.size();
+  const size_t bitmap_size = SignerSet::create_empty(validator_count).bits.size();
   if (!check_sync_state(heartbeat.state) || heartbeat.tallies.size() > sync_ballot_count_max ||
       heartbeat.aggregation_faults.excluded_voters.bits.size() > bitmap_size ||
       heartbeat.aggregation_faults.faulty_aggregators.size() > aggregator_count_max ||
-      (heartbeat.sum_sample && heartbeat.sum_sample->signers.bits.size() != bitmap_size) ||
+      (heartbeat.sum_sample && heartbeat.sum_sample->delays.size() != compute_sample_size(validator_count)) ||
       std::ranges::any_of(heartbeat.tallies,
                           [&](const Tally& tally) { return tally.counted.bits.size() != bitmap_size; })) {
     return {};

@@ -18,6 +18,8 @@ constexpr Duration confirmation_interval = 1s;
 /// makes nodes fetch and send again.
 constexpr Duration slow_ballot_age = 300ms;
 constexpr Duration slow_heartbeat_interval = 150ms;
+/// A ballot that is open for longer, and for half as long again as a usual round, ends the bypass of the relays.
+constexpr Duration late_ballot_age = 150ms;
 /// With fewer, the verified path costs little.
 constexpr size_t deferral_relay_count_min = 8;
 
@@ -223,23 +225,28 @@ void Leader::send_heartbeat() {
   ConsensusContext& context = dependencies_.context;
   const TimePoint now = context.get_time();
   Heartbeat heartbeat{.view = view_, .state = dependencies_.follower.get_sync_state()};
+  VoteAggregator& aggregator = dependencies_.follower.get_aggregator();
   std::map<Hash, TimePoint> ballot_times;
   for (const BallotId& ballot : heartbeat.state.ballots) {
     if (ballot.rank.view != view_ || ballot.rank <= heartbeat.state.highest_rank) continue;
     const TimePoint ballot_time = ballot_times_.try_emplace(ballot.digest, now).first->second;
     ballot_times.emplace(ballot.digest, ballot_time);
+    if (now >= ballot_time + std::max(late_ballot_age, round_duration_ * 3 / 2))
+      aggregator.get_sums().note_late_ballot(ballot.digest);
     if (now >= std::max(push_end_, ballot_time + std::max(slow_ballot_age, round_duration_ * 3 / 2)))
       heartbeat.tallies.push_back({.digest = ballot.digest});
   }
   ballot_times_ = std::move(ballot_times);
-  VoteAggregator& aggregator = dependencies_.follower.get_aggregator();
+  heartbeat.bypasses_relays =
+      dependencies_.follower.get_certified_view() == view_ && aggregator.get_sums().are_sums_sufficient();
+  const bool ends_bypass = dependencies_.follower.are_relays_bypassed() && !heartbeat.bypasses_relays;
   // With large proofs, the path of the votes is a small part of a round.
   heartbeat.defers_verification = context.topology.get_relays().size() >= deferral_relay_count_min &&
                                   context.estimate_relay_delay() == 0s && heartbeat.tallies.empty() &&
                                   aggregator.may_defer_verification();
   const bool ends_deferral = aggregator.is_verification_deferred() && !heartbeat.defers_verification;
   heartbeat.aggregation_faults = aggregator.get_sums().get_faults();
-  if (!ends_deferral && heartbeat.aggregation_faults == sent_faults_ &&
+  if (!ends_deferral && !ends_bypass && heartbeat.aggregation_faults == sent_faults_ &&
       now < heartbeat_time_ + (heartbeat.tallies.empty() ? idle_heartbeat_interval : slow_heartbeat_interval)) {
     return;
   }

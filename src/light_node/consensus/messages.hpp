@@ -156,6 +156,8 @@ struct Heartbeat {
   std::optional<SumSample> sum_sample;
   /// Provisional sums suffice, so forwarders need not verify votes. See VoteAggregator::set_verification_deferred().
   bool defers_verification = false;
+  /// The aggregators' sums suffice, so the relays need neither announce proposals nor carry votes.
+  bool bypasses_relays = false;
   /// Of a release quorum, about once a second, and otherwise empty.
   std::vector<FinalityConfirmation> confirmations;
 };
@@ -173,7 +175,7 @@ struct EndorsedJoin {
 
 inline constexpr size_t acknowledged_ballot_count_max = 2 * pipeline_depth;
 
-/// From a holder to the leader: the proposals that its durable voting record covers. See Acknowledger.
+/// From a holder to the collectors: the proposals that its durable voting record covers. See Acknowledger.
 struct Acknowledgement {
   /// At most acknowledged_ballot_count_max.
   std::vector<Hash> digests;

@@ -42,7 +42,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
         evidence_queue_(context_.runtime.scheduler.create_job_queue("evidence", 1)),
         peer_states_(context_.chain.membership.producers.size()) {
     follower_.set_on_certificate_assembled([this](const QuorumCertificate& certificate) {
-      if (leader_) leader_->add_certificate(certificate);
+      if (leader_) return leader_->add_certificate(certificate);
+      follower_.publish_certificate(certificate);
     });
     context_.runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
     if (previous != nullptr) inherit_state(*previous);
@@ -298,9 +299,9 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   void send_acknowledgement() {
-    if (const NodeId leader = make_producer_id(context_.chain.get_leader(std::max<View>(entered_view_, 1)));
-        leader != context_.self) {
-      context_.send(leader, make_acknowledgement());
+    const NodeId leader = make_producer_id(context_.chain.get_leader(std::max<View>(entered_view_, 1)));
+    for (const NodeId collector : context_.topology.list_collectors(leader)) {
+      if (collector != context_.self) context_.send(collector, make_acknowledgement());
     }
     std::ignore = on_acknowledgement(context_.self, make_acknowledgement());
   }

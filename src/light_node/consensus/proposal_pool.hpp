@@ -23,6 +23,9 @@ class ProposalPool {
     Stage stage = Stage::waiting;
     /// A quorum that this node has collected, and that its listener has not admitted yet.
     std::optional<AggregateSignature> held_quorum;
+    TimePoint arrival_time;
+    /// It came from an aggregator during a bypass of the relays; see Heartbeat::bypasses_relays.
+    bool bypasses_relays = false;
   };
   using Entries = std::map<uint64_t, std::shared_ptr<Entry>>;
 

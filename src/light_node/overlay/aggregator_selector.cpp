@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "overlay/sum_sampler.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -15,11 +17,15 @@ constexpr Duration distance_margin = 4ms;
 /// other upstreams.
 constexpr uint32_t miss_count_max = 3;
 constexpr Duration miss_duration_max = 300ms;
-/// So it is once two consecutive samples, or lastingly over a third of them, lack this validator's vote.
+/// So it is once two consecutive samples, or lastingly over a third of them, lack this validator's vote or have it
+/// late.
 constexpr uint32_t drop_score_step = 2;
 constexpr uint32_t drop_score_max = 4;
+/// A vote is late if it takes this much longer than expected, and than the median vote. An honest aggregator holds the
+/// votes for a certified ballot for up to 100 ms.
+constexpr Duration vote_delay_margin = 160ms;
 /// The ballots of over 3 s.
-constexpr size_t vote_digest_count_max = 64;
+constexpr size_t sent_vote_count_max = 64;
 /// A suspension that follows the last one within its duration is four times as long.
 constexpr Duration suspension_duration_min = 30s;
 constexpr Duration suspension_duration_max = 32min;
@@ -86,16 +92,34 @@ void AggregatorSelector::note_delivery(NodeId peer, bool is_fetched) {
     suspend_selected("delivers no proposals");
 }
 
-void AggregatorSelector::note_vote(const Hash& digest) {
-  if (vote_digests_.size() == vote_digest_count_max) vote_digests_.pop_front();
-  vote_digests_.push_back(digest);
+void AggregatorSelector::note_vote(const Hash& digest, std::optional<TimePoint> proposal_time) {
+  if (sent_votes_.size() == sent_vote_count_max) sent_votes_.pop_front();
+  sent_votes_.push_back({.digest = digest});
+  if (proposal_time) sent_votes_.back().local_delay = runtime_.scheduler.get_time() - *proposal_time;
 }
 
-void AggregatorSelector::handle_sample(const SumSample& sample) {
-  if (std::ranges::count(vote_digests_, sample.digest) == 0) return;
-  drop_score_ =
-      sample.signers.contains(validator_index_) ? std::max(drop_score_, 1U) - 1 : drop_score_ + drop_score_step;
-  if (drop_score_ >= drop_score_max) suspend_selected("does not pass votes on");
+std::optional<Duration> AggregatorSelector::find_domain_round_trip(uint32_t failure_domain) const {
+  const auto domain = domains_.find(failure_domain);
+  if (domain == domains_.end()) return std::nullopt;
+  std::optional<Duration> minimum;
+  for (const NodeId aggregator : domain->second.aggregators) {
+    for (const Duration round_trip : candidates_.at(aggregator).round_trips)
+      minimum = std::min(minimum.value_or(round_trip), round_trip);
+  }
+  return minimum;
+}
+
+// A stall of the leader delays the median vote too, and so blames no aggregator.
+void AggregatorSelector::handle_sample(const SumSample& sample, uint32_t leader_domain, Duration transfer_duration) {
+  const auto vote = std::ranges::find(sent_votes_, sample.digest, &SentVote::digest);
+  if (vote == sent_votes_.end()) return;
+  const std::optional<Duration> delay = find_vote_delay(sample, validator_index_);
+  const std::optional<Duration> round_trip = find_domain_round_trip(leader_domain);
+  const bool is_late = delay && round_trip && vote->local_delay &&
+                       *delay > *round_trip + *vote->local_delay + transfer_duration + vote_delay_margin &&
+                       *delay > compute_median_delay(sample) + vote_delay_margin;
+  drop_score_ = delay && !is_late ? std::max(drop_score_, 1U) - 1 : drop_score_ + drop_score_step;
+  if (drop_score_ >= drop_score_max) suspend_selected(is_late ? "delays votes" : "does not pass votes on");
 }
 
 void AggregatorSelector::suspend_selected(std::string_view reason) {
@@ -170,7 +194,7 @@ void AggregatorSelector::update_selection() {
   if (std::exchange(selected_, aggregator) == aggregator) return;
   delivery_count_ = 0;
   miss_count_ = 0;
-  vote_digests_.clear();
+  sent_votes_.clear();
   drop_score_ = 0;
 }
 

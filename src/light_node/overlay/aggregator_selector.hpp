@@ -26,9 +26,11 @@ class AggregatorSelector {
   /// Notes that `peer` delivered the first copy of a proposal, because it was requested if `is_fetched`.
   void note_delivery(NodeId peer, bool is_fetched);
   void note_later_copy(NodeId peer);
-  /// Notes that the selected aggregator got this validator's signature of `digest`.
-  void note_vote(const Hash& digest);
-  void handle_sample(const SumSample& sample);
+  /// Notes that the selected aggregator got this validator's signature of `digest`. Without the `proposal_time` at
+  /// which the ballot arrived, the delay of that vote is not judged.
+  void note_vote(const Hash& digest, std::optional<TimePoint> proposal_time);
+  /// `sample` must cover all validators. `transfer_duration` allows for large proposals.
+  void handle_sample(const SumSample& sample, uint32_t leader_domain, Duration transfer_duration);
   /// Dials, measures and selects. Call it periodically, and after each of the calls above.
   void update_selection();
 
@@ -51,6 +53,11 @@ class AggregatorSelector {
     TimePoint end_time;
     Duration duration{};
   };
+  struct SentVote {
+    Hash digest;
+    /// From the arrival of the proposal to the vote.
+    std::optional<Duration> local_delay;
+  };
   struct Domain {
     /// In the order of preference.
     std::vector<NodeId> aggregators;
@@ -59,6 +66,8 @@ class AggregatorSelector {
   };
 
   bool is_usable(NodeId aggregator) const;
+  /// Returns the shortest round trip to an aggregator of `failure_domain`, or nothing if none answers.
+  std::optional<Duration> find_domain_round_trip(uint32_t failure_domain) const;
   void suspend_selected(std::string_view reason);
   void update_link(NodeId aggregator, bool is_needed);
   /// Returns the first usable one of `aggregators`, and keeps the links to those up to it.
@@ -78,8 +87,8 @@ class AggregatorSelector {
   TimePoint first_miss_time_;
   uint64_t required_delivery_count_;
   /// The latest ballots whose votes went to the selected aggregator.
-  std::deque<Hash> vote_digests_;
-  /// Rises with each of those votes that a sample lacks, and falls with each that one has.
+  std::deque<SentVote> sent_votes_;
+  /// Rises with each of those votes that a sample lacks or has late, and falls with each other one.
   uint32_t drop_score_ = 0;
 };
 

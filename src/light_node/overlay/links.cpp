@@ -106,6 +106,7 @@ void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& a
         send(peer, proposal);
     }
   }
+  if (!announcement) return;
   for (const auto& [peer, mode] : subscribers_) {
     if (peer != source && mode == SubscriptionMode::standby) send(peer, announcement);
   }

@@ -47,6 +47,7 @@ class Links {
   void send(NodeId peer, const SharedBytes& message) const;
   void send_down(const SharedBytes& message, NodeId source) const;
   /// As send_down(), but subscribers in SubscriptionMode::standby get `announcement`, after the others got `proposal`.
+  /// They get nothing if it is null.
   void send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) const;
   void send_heartbeat_down(const SharedBytes& heartbeat, NodeId source) const;
   void send_to_subscribers(const SharedBytes& message, NodeId source) const;

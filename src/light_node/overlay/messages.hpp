@@ -41,7 +41,7 @@ struct VoteBatch {
   bool is_provisional = false;
 };
 
-/// From an aggregator to the leader: verified signatures of validators that are in none of its earlier sums.
+/// From an aggregator to the collectors: verified signatures of validators that are in none of its earlier sums.
 struct VoteSum {
   Hash digest;
   /// Validator indexes.
@@ -60,10 +60,11 @@ struct AggregationFaults {
   bool operator==(const AggregationFaults&) const = default;
 };
 
-/// The validators whose votes for one ballot reached the leader through aggregators; see SumSampler.
+/// When the votes for one ballot reached the leader through aggregators. See sum_sampler.hpp for the accessors.
 struct SumSample {
   Hash digest;
-  SignerSet signers;
+  /// Four bits for each validator, the low ones first: 0 without a vote, or else 1 + its delay in sample_delay_unit.
+  Bytes delays;
 };
 
 /// From a validator to an aggregator, which returns the random nonce in a Pong.

@@ -10,6 +10,10 @@ namespace {
 
 /// Each fault costs a few rounds on the relays' path when it is found.
 constexpr Duration fault_duration = 1h;
+/// Sums are sufficient after this many consecutive quorums within this time. Less frequent ballots cost the relays
+/// little, and VoteParticipation needs their votes in each of its periods.
+constexpr size_t sufficient_quorum_count = 16;
+constexpr Duration sufficient_quorum_window = 3s;
 
 bool contains_any(const SignerSet& set, const VoteSum& sum) {
   return std::ranges::any_of(sum.signers, [&](uint16_t signer) { return set.contains(signer); });
@@ -17,10 +21,21 @@ bool contains_any(const SignerSet& set, const VoteSum& sum) {
 
 }  // namespace
 
-void SumCollector::open_ballot(const Hash& digest) {
+void SumCollector::open_ballot(const Hash& digest, bool is_own) {
   if (dependencies_.chain.membership.aggregators.empty()) return;
-  sampler_.note_ballot(digest);
-  ballots_.emplace(digest, Ballot{.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size())});
+  if (is_own) sampler_.note_ballot(digest);
+  ballots_.emplace(
+      digest, Ballot{.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size()), .is_own = is_own});
+}
+
+void SumCollector::note_late_ballot(const Hash& digest) {
+  const auto entry = ballots_.find(digest);
+  if (entry != ballots_.end() && !entry->second.has_quorum) quorum_times_.clear();
+}
+
+bool SumCollector::are_sums_sufficient() const {
+  return quorum_times_.size() == sufficient_quorum_count &&
+         dependencies_.runtime.scheduler.get_time() < quorum_times_.front() + sufficient_quorum_window;
 }
 
 Status SumCollector::add_sum(uint32_t aggregator_index, VoteSum sum) {
@@ -87,6 +102,8 @@ void SumCollector::check_quorum(const Hash& digest, Ballot& ballot) {
         const auto entry = ballots_.find(digest);
         if (entry == ballots_.end() || std::exchange(entry->second.has_quorum, true)) return;
         ++quorum_count_;
+        if (entry->second.is_own) quorum_times_.push_back(dependencies_.runtime.scheduler.get_time());
+        if (quorum_times_.size() > sufficient_quorum_count) quorum_times_.pop_front();
         dependencies_.on_quorum(digest, *quorum);
       });
 }
@@ -137,8 +154,8 @@ void SumCollector::ignore_aggregator(uint32_t aggregator_index) {
   note_fault();
   for (auto& [digest, ballot] : ballots_) {
     if (ballot.has_quorum) continue;
-    const Ballot previous =
-        std::exchange(ballot, {.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size())});
+    const Ballot previous = std::exchange(
+        ballot, {.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size()), .is_own = ballot.is_own});
     for (const auto& received : previous.sums) {
       if (received->aggregator_index != aggregator_index) accept_sum(ballot, received);
     }

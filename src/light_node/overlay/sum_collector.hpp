@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -7,7 +8,7 @@
 
 namespace proofledger {
 
-/// Assembles the leader's quorums from the sums of aggregators, and verifies only the total.
+/// Assembles a collector's quorums from the sums of aggregators, and verifies only the total.
 ///
 /// An invalid total or an overlap of two sums causes an *audit* of those sums. It always removes a cause: either a sum
 /// is invalid and its aggregator is ignored, or both are valid, and the validators that voted through two aggregators
@@ -24,9 +25,13 @@ class SumCollector {
 
   explicit SumCollector(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
 
-  /// The caller bounds the number of open ballots.
-  void open_ballot(const Hash& digest);
+  /// The caller bounds the number of open ballots. `is_own` means that this producer has sent the ballot.
+  void open_ballot(const Hash& digest, bool is_own);
   void close_ballot(const Hash& digest) { ballots_.erase(digest); }
+  /// Returns true if its own ballots are frequent, and sums have completed the latest ones in time.
+  bool are_sums_sufficient() const;
+  /// Notes that the ballot has been open for much longer than a usual round, or that the relays have completed it.
+  void note_late_ballot(const Hash& digest);
   /// Fails if `sum` has no signer, or one that is not a validator.
   Status add_sum(uint32_t aggregator_index, VoteSum sum);
 
@@ -51,6 +56,7 @@ class SumCollector {
     /// The total is being verified, or has been, and no sum has been removed since.
     bool is_checked = false;
     bool has_quorum = false;
+    bool is_own = false;
   };
 
   bool is_faulty(uint32_t aggregator_index) const;
@@ -68,6 +74,8 @@ class SumCollector {
   std::optional<TimePoint> fault_expiry_time_;
   size_t audit_count_ = 0;
   uint64_t quorum_count_ = 0;
+  /// Of the latest quorums for its own ballots, since the last late one.
+  std::deque<TimePoint> quorum_times_;
 };
 
 }  // namespace proofledger

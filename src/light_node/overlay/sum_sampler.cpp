@@ -1,33 +1,54 @@
 #include "overlay/sum_sampler.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "overlay/vote_sum.hpp"
 
 namespace proofledger {
 namespace {
 
-/// Twice the longest round trip between a leader and a home link.
-constexpr Duration sample_duration = 1s;
+constexpr int delay_code_max = 15;
+/// About twice the longest round trip between a leader and a home link.
+constexpr Duration sample_duration = delay_code_max * sample_delay_unit;
 /// The next sample begins after a random part of this, so that no aggregator can tell which ballot it is.
 constexpr Duration sample_gap_max = 1s;
 
 }  // namespace
 
+std::optional<Duration> find_vote_delay(const SumSample& sample, uint32_t validator_index) {
+  const int code = (sample.delays.at(validator_index / 2) >> (validator_index % 2 * 4)) & delay_code_max;
+  return code == 0 ? std::nullopt : std::optional((code - 1) * sample_delay_unit);
+}
+
+Duration compute_median_delay(const SumSample& sample) {
+  std::vector<Duration> delays;
+  for (uint32_t index = 0; index < 2 * sample.delays.size(); ++index) {
+    if (const std::optional<Duration> delay = find_vote_delay(sample, index)) delays.push_back(*delay);
+  }
+  if (delays.empty()) return 0s;
+  const auto median = delays.begin() + std::ssize(delays) / 2;
+  std::ranges::nth_element(delays, median);
+  return *median;
+}
+
 void SumSampler::note_ballot(const Hash& digest) {
   if (digest_ || runtime_.scheduler.get_time() < next_start_time_) return;
   digest_ = digest;
+  ballot_time_ = runtime_.scheduler.get_time();
   runtime_.scheduler.schedule(sample_duration, [this] { finish_sample(); });
 }
 
 void SumSampler::add_sum(uint32_t aggregator_index, const VoteSum& sum) {
   if (sum.digest != digest_) return;
   const auto signature = BlsSignatureSum::deserialize(sum.signature);
-  Total& total =
-      totals_.try_emplace(aggregator_index, Total{SignerSet::create_empty(chain_.voting_keys.size())}).first->second;
-  if (!signature || std::ranges::any_of(sum.signers, [&](uint16_t signer) { return total.signers.contains(signer); }))
+  Total& total = totals_[aggregator_index];
+  if (!signature ||
+      std::ranges::any_of(sum.signers, [&](uint16_t signer) { return total.delay_codes.contains(signer); }))
     return;
-  for (const uint16_t signer : sum.signers) total.signers.insert(signer);
+  const int64_t unit_count = (runtime_.scheduler.get_time() - ballot_time_) / sample_delay_unit;
+  for (const uint16_t signer : sum.signers)
+    total.delay_codes[signer] = static_cast<uint8_t>(std::min<int64_t>(1 + unit_count, delay_code_max));
   total.signature.add(*signature);
 }
 
@@ -38,14 +59,15 @@ void SumSampler::finish_sample() {
   run_job(
       *check_queue_,
       [&chain = chain_, digest = std::exchange(digest_, std::nullopt).value(), totals = std::exchange(totals_, {})] {
-        SumSample sample{digest, SignerSet::create_empty(chain.voting_keys.size())};
+        SumSample sample{digest, Bytes(compute_sample_size(chain.voting_keys.size()))};
         for (const auto& [aggregator_index, total] : totals) {
-          VoteSum sum{.digest = digest, .signature = total.signature.serialize()};
-          for (uint32_t index = 0; index < chain.voting_keys.size(); ++index) {
-            if (total.signers.contains(index)) sum.signers.push_back(static_cast<uint16_t>(index));
+          const auto signers = std::views::keys(total.delay_codes);
+          if (!verify_vote_sum(chain, {digest, {signers.begin(), signers.end()}, total.signature.serialize()}))
+            continue;
+          for (const auto& [signer, code] : total.delay_codes) {
+            if (!find_vote_delay(sample, signer))
+              sample.delays[signer / 2] |= static_cast<uint8_t>(code << (signer % 2 * 4));
           }
-          if (!verify_vote_sum(chain, sum)) continue;
-          for (const uint16_t signer : sum.signers) sample.signers.insert(signer);
         }
         return sample;
       },

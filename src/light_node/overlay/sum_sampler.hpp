@@ -8,8 +8,20 @@
 
 namespace proofledger {
 
-/// Records, for a random one of the leader's ballots at a time, whose valid votes the aggregators deliver, also after
-/// the quorum. Validators so learn that their aggregator drops votes. See journal/decisions/network/aggregators.md.
+inline constexpr Duration sample_delay_unit = 64ms;
+
+/// Returns the size of SumSample::delays.
+constexpr size_t compute_sample_size(size_t validator_count) {
+  return (validator_count + 1) / 2;
+}
+/// Returns the time from the ballot to the arrival of the validator's vote, rounded down, or nothing without that vote.
+std::optional<Duration> find_vote_delay(const SumSample& sample, uint32_t validator_index);
+/// Returns 0 for a sample without votes.
+Duration compute_median_delay(const SumSample& sample);
+
+/// Records, for a random one of the leader's ballots at a time, when the aggregators deliver whose valid votes, also
+/// after the quorum. Validators so learn that their aggregator drops or delays votes. See
+/// journal/decisions/network/aggregators.md.
 class SumSampler {
  public:
   SumSampler(const Runtime& runtime, const ChainContext& chain) : runtime_(runtime), chain_(chain) {}
@@ -23,7 +35,8 @@ class SumSampler {
  private:
   /// The sums of one aggregator.
   struct Total {
-    SignerSet signers;
+    /// By signer, as in SumSample::delays.
+    std::map<uint16_t, uint8_t> delay_codes;
     BlsSignatureSum signature;
   };
 
@@ -35,6 +48,7 @@ class SumSampler {
   TimePoint next_start_time_ = TimePoint::min();
   /// Of the ballot whose sums are being recorded.
   std::optional<Hash> digest_;
+  TimePoint ballot_time_;
   /// By aggregator index.
   std::map<uint32_t, Total> totals_;
   std::optional<SumSample> sample_;

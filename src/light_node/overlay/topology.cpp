@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 namespace proofledger {
 
@@ -16,6 +17,18 @@ Topology::Topology(const ChainContext& chain, const GroupLayout& layout)
     producers_.push_back(producers);
   }
   std::ranges::sort(relays_);
+}
+
+std::vector<NodeId> Topology::list_collectors(NodeId leader) const {
+  std::vector collectors{leader};
+  const Membership& membership = chain_.membership;
+  if (std::ranges::all_of(membership.aggregators, &AggregatorMember::is_vacant)) return collectors;
+  std::set domains{membership.producers[leader.index].failure_domain};
+  for (const uint32_t index : chain_.leader_candidates) {
+    if (domains.insert(membership.producers[index].failure_domain).second)
+      collectors.push_back(make_producer_id(index));
+  }
+  return collectors;
 }
 
 MemberMask Topology::get_member_bit(uint32_t validator_index) const {

@@ -43,6 +43,9 @@ class Topology {
     return positions_[validator_index].offset % relays_per_group;
   }
   NodeId get_relay_producer(uint32_t relay_index) const;
+  /// Returns the producers that get the aggregators' sums and the holders' acknowledgements, and assemble certificates:
+  /// `leader` first, and if there are aggregators, the first leader candidate of each other failure domain.
+  std::vector<NodeId> list_collectors(NodeId leader) const;
 
  private:
   struct Position {

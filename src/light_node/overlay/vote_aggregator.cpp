@@ -29,10 +29,8 @@ void VoteAggregator::open_ballot(const Hash& digest, bool is_collector) {
   const auto ballot = std::make_shared<Ballot>(
       Ballot{.digest = digest,
              .votes = std::make_shared<VoteSet>(dependencies_.chain, dependencies_.topology, digest, is_collector)});
-  if (is_collector) {
-    ballot->claims.emplace(dependencies_.topology);
-    sums_.open_ballot(digest);
-  }
+  if (is_collector) ballot->claims.emplace(dependencies_.topology);
+  if (dependencies_.is_producer) sums_.open_ballot(digest, is_collector);
   ballot->provisional_votes = create_provisional_votes(digest, is_collector);
   ballot->claim_deadline = dependencies_.runtime.scheduler.get_time() + claim_interval;
   ballots_.emplace(digest, ballot);
@@ -58,8 +56,8 @@ std::shared_ptr<ProvisionalVotes> VoteAggregator::create_provisional_votes(const
     if (!quorum) {
       ++invalid_sum_count_;
       invalid_sum_time_ = dependencies_.runtime.scheduler.get_time();
-    } else {
-      complete_open_ballot(digest, *quorum);
+    } else if (const auto ballot = ballots_.find(digest); ballot != ballots_.end()) {
+      complete_ballot(*std::shared_ptr(ballot->second), *quorum);
     }
   };
   return std::make_shared<ProvisionalVotes>(
@@ -88,13 +86,17 @@ void VoteAggregator::set_verification_deferred(bool is_deferred) {
   }
 }
 
-void VoteAggregator::complete_ballot(Ballot& ballot, const AggregateSignature& quorum) const {
+void VoteAggregator::complete_ballot(Ballot& ballot, const AggregateSignature& quorum) {
+  sums_.note_late_ballot(ballot.digest);
   if (!std::exchange(ballot.has_quorum, true)) dependencies_.on_quorum(ballot.digest, quorum);
 }
 
-void VoteAggregator::complete_open_ballot(const Hash& digest, const AggregateSignature& quorum) const {
-  if (const auto ballot = ballots_.find(digest); ballot != ballots_.end())
-    complete_ballot(*std::shared_ptr(ballot->second), quorum);
+// A forwarder goes on passing votes to the leader, because it may never get the acknowledgements for its quorum.
+void VoteAggregator::handle_summed_quorum(const Hash& digest, const AggregateSignature& quorum) {
+  const auto ballot = ballots_.find(digest);
+  if (ballot == ballots_.end()) return;
+  if (!ballot->second->claims) return dependencies_.on_quorum(digest, quorum);
+  complete_ballot(*std::shared_ptr(ballot->second), quorum);
 }
 
 Status VoteAggregator::add_sum(uint32_t aggregator_index, const VoteSum& sum) {

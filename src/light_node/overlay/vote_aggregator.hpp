@@ -11,7 +11,8 @@
 namespace proofledger {
 
 /// Verifies and merges the votes that reach a relay or a producer. A forwarder passes one aggregate per group on; the
-/// collector of a ballot, its leader, assembles the quorum signature.
+/// collector of a ballot, its leader, assembles the quorum signature. Any producer assembles one from the aggregators'
+/// sums that it gets.
 class VoteAggregator {
  public:
   struct Dependencies {
@@ -23,8 +24,9 @@ class VoteAggregator {
     /// Zero turns the provisional path off.
     Duration provisional_interval;
     bool is_relay = false;
+    bool is_producer = false;
     std::function<void(VoteBatch)> send_up;
-    /// Called at most once for a ballot.
+    /// Called at most once for a ballot that this node has opened as its collector, and at most twice for another.
     std::function<void(const Hash& digest, const AggregateSignature&)> on_quorum;
   };
 
@@ -95,8 +97,8 @@ class VoteAggregator {
   };
 
   std::shared_ptr<ProvisionalVotes> create_provisional_votes(const Hash& digest, bool is_collector);
-  void complete_ballot(Ballot& ballot, const AggregateSignature& quorum) const;
-  void complete_open_ballot(const Hash& digest, const AggregateSignature& quorum) const;
+  void complete_ballot(Ballot& ballot, const AggregateSignature& quorum);
+  void handle_summed_quorum(const Hash& digest, const AggregateSignature& quorum);
   bool is_penalized(NodeId sender, Duration extension) const;
   size_t get_part_quota(NodeId sender) const;
   Status check_batch(NodeId sender, const VoteBatch& batch) const;
@@ -111,7 +113,7 @@ class VoteAggregator {
   VoteParticipation participation_{dependencies_.topology, dependencies_.chain.membership.validators.size()};
   std::map<Hash, std::shared_ptr<Ballot>> ballots_;
   SumCollector sums_{{dependencies_.runtime, dependencies_.chain, dependencies_.crypto_queue,
-                      std::bind_front(&VoteAggregator::complete_open_ballot, this)}};
+                      std::bind_front(&VoteAggregator::handle_summed_quorum, this)}};
   /// The latest batches of each sender for ballots that are not open: a vote can overtake its proposal.
   std::map<NodeId, std::deque<VoteBatch>> early_batches_;
   /// Until when the votes of a sender of an invalid signature are ignored. The entry stays afterwards, and keeps the

@@ -153,7 +153,10 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   void on_heartbeat(const Heartbeat& heartbeat) override {
     aggregators_.set_faulty_aggregators(heartbeat.aggregation_faults.faulty_aggregators);
-    if (heartbeat.sum_sample) aggregators_.handle_sample(*heartbeat.sum_sample);
+    if (heartbeat.sum_sample) {
+      const ProducerMember& leader = context_.chain.membership.producers[context_.chain.get_leader(heartbeat.view)];
+      aggregators_.handle_sample(*heartbeat.sum_sample, leader.failure_domain, context_.estimate_relay_delay());
+    }
     update_aggregator();
     const Height final_height = follower_.get_headers().get_final_header().height;
     if (confirmed_height_.get_height() < final_height && !discarder_.has_started()) {
@@ -190,6 +193,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     }
     if (current && current != previous) subscribe(*current);
     update_upstream_modes();
+    voter_.end_relay_bypass();
   }
 
   void on_proposal_announced(NodeId peer, const BallotId& ballot) override {
@@ -201,7 +205,9 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     const bool is_standby = context_.links.get_upstream_mode(peer) == SubscriptionMode::standby;
     if (is_standby && !aggregators_.is_reliable()) standby_.note_first_delivery(peer);
     // Without a request, the copy was pushed before the upstream learned of its mode.
-    aggregators_.note_delivery(peer, std::exchange(has_requested_sync_, false) && is_standby);
+    const bool is_fetched = std::exchange(has_requested_sync_, false) && is_standby;
+    // During the bypass no ballot has waited for the fetch, so it does not justify a second push of each proposal.
+    aggregators_.note_delivery(peer, is_fetched && !follower_.are_relays_bypassed());
     update_aggregator();
   }
 

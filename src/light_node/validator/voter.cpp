@@ -43,6 +43,7 @@ void Voter::advance() {
   if (const auto& record = record_file_.get_initial_record()) {
     dependencies_.follower.get_lock_claims().offer_claim(*record, identity_key_);
   }
+  end_relay_bypass();
   apply_restart_rules();
   if (adopt_lock_proof()) write_and_sign(std::nullopt);
   consider_proposals();
@@ -176,21 +177,51 @@ void Voter::write_and_sign(std::optional<Hash> digest) {
       },
       [this, digest](const BlsUncompressedSignature& signature) {
         --running_job_count_;
-        if (digest) {
-          record_trace_event("vote_sent", get_trace_key(digest->bytes));
-          SentSignature sent{*digest, signature, dependencies_.context.get_time()};
-          if (const auto earlier = std::ranges::find(sent_signatures_, *digest, &SentSignature::digest);
-              earlier != sent_signatures_.end()) {
-            sent.aggregator = earlier->aggregator;
-            sent_signatures_.erase(earlier);
-          }
-          if (sent_signatures_.size() == sent_signature_count_max) sent_signatures_.pop_front();
-          // The aggregator is first because its path is the shortest.
-          send_to_aggregator(sent_signatures_.emplace_back(sent));
-          send_signature(sent_signatures_.back(), false);
-        }
+        if (digest) publish_signature(*digest, signature);
         advance();
       });
+}
+
+const ProposalPool::Entry* Voter::find_proposal(const Hash& digest) const {
+  for (const auto& [round, entry] : dependencies_.follower.get_proposals()) {
+    if (entry->digest == digest) return entry.get();
+  }
+  return nullptr;
+}
+
+bool Voter::may_bypass_relays() const {
+  return dependencies_.follower.are_relays_bypassed() && dependencies_.aggregators.is_reliable();
+}
+
+void Voter::publish_signature(const Hash& digest, const BlsUncompressedSignature& signature) {
+  record_trace_event("vote_sent", get_trace_key(digest.bytes));
+  SentSignature sent{.digest = digest, .signature = signature, .time = dependencies_.context.get_time()};
+  if (const auto earlier = std::ranges::find(sent_signatures_, digest, &SentSignature::digest);
+      earlier != sent_signatures_.end()) {
+    sent.aggregator = earlier->aggregator;
+    sent_signatures_.erase(earlier);
+  }
+  if (const ProposalPool::Entry* proposal = find_proposal(digest)) {
+    sent.proposal_time = proposal->arrival_time;
+    sent.bypasses_relays = proposal->bypasses_relays && may_bypass_relays();
+  }
+  // The aggregator is first because its path is the shortest.
+  send_to_aggregator(sent);
+  if (sent_signatures_.size() == sent_signature_count_max) sent_signatures_.pop_front();
+  sent_signatures_.push_back(sent);
+  if (!sent.bypasses_relays) send_signature(sent, false);
+}
+
+void Voter::end_relay_bypass() {
+  if (may_bypass_relays()) return;
+  for (SentSignature& sent : sent_signatures_) {
+    if (!std::exchange(sent.bypasses_relays, false)) continue;
+    const ProposalPool::Entry* proposal = find_proposal(sent.digest);
+    if (proposal == nullptr || proposal->vote.rank <= dependencies_.follower.get_highest_certificate().vote.rank)
+      continue;
+    sent.time = dependencies_.context.get_time();
+    send_signature(sent, false);
+  }
 }
 
 VoteBatch Voter::make_batch(const SentSignature& sent, bool is_individual) const {
@@ -206,7 +237,7 @@ void Voter::send_to_aggregator(SentSignature& sent) const {
   const std::optional<NodeId> aggregator = dependencies_.aggregators.get_aggregator();
   if (!aggregator || sent.aggregator.value_or(*aggregator) != aggregator) return;
   sent.aggregator = aggregator;
-  dependencies_.aggregators.note_vote(sent.digest);
+  dependencies_.aggregators.note_vote(sent.digest, sent.proposal_time);
   dependencies_.context.send(*aggregator, make_batch(sent, false));
 }
 

@@ -28,6 +28,8 @@ class Voter {
   /// Sends again each signature that the leader has not counted.
   void handle_tallies(const std::vector<Tally>& tallies);
   void resend_signatures(NodeId peer);
+  /// Sends the relays the votes for open ballots that have bypassed them, unless the bypass still holds.
+  void end_relay_bypass();
 
   /// `recovery` names this process, and the follower has adopted its lock.
   void apply_recovery(const HaltRecovery& recovery);
@@ -42,6 +44,10 @@ class Voter {
     TimePoint time;
     /// The only aggregator that may get it: the leader cannot add two sums with a common signer.
     std::optional<NodeId> aggregator;
+    /// When the proposal arrived; nothing for a Join.
+    std::optional<TimePoint> proposal_time;
+    /// It has gone only to the aggregator.
+    bool bypasses_relays = false;
   };
 
   void apply_restart_rules();
@@ -55,6 +61,10 @@ class Voter {
   /// Asks the producers to move to the view of the record, which is above the running one.
   void report_joined_view();
   void write_and_sign(std::optional<Hash> digest);
+  void publish_signature(const Hash& digest, const BlsUncompressedSignature& signature);
+  /// Returns the proposal of `digest` if the follower still has it, or null.
+  const ProposalPool::Entry* find_proposal(const Hash& digest) const;
+  bool may_bypass_relays() const;
   void send_signature(const SentSignature& sent, bool is_individual);
   void send_to_aggregator(SentSignature& sent) const;
   VoteBatch make_batch(const SentSignature& sent, bool is_individual) const;

@@ -18,6 +18,11 @@ ClusterOptions make_cluster_options(uint32_t aggregator_count) {
   return options;
 }
 
+std::string format_test_name(std::string name) {
+  std::ranges::replace(name, '-', '_');
+  return name;
+}
+
 class AggregatorTest : public LoadedClusterTest {
  protected:
   explicit AggregatorTest(uint32_t aggregator_count = 4) : LoadedClusterTest(make_cluster_options(aggregator_count)) {
@@ -61,6 +66,52 @@ TEST_F(AggregatorTest, ValidatorsUseTheAggregatorOfTheirSiteAndGetEachProposalOn
   EXPECT_EQ(cluster.get_leader().get_number("live_aggregator_count"), 4);
 }
 
+TEST_F(AggregatorTest, RelaysCarryEverySixteenthRoundWhileSumsSuffice) {
+  cluster.run_for(3s);
+  uint64_t vote_count = 0;
+  uint64_t announcement_count = 0;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (message.sender.get_id().role != NodeRole::validator || message.receiver.get_id().role != NodeRole::validator)
+      return;
+    if (message.sender.get_id().index == relay_count && is_consensus_message<VoteBatch>(message)) ++vote_count;
+    if (message.receiver.get_id().index == relay_count && is_consensus_message<ProposalAnnouncement>(message))
+      ++announcement_count;
+  });
+  const uint64_t round = cluster.get_leader().get_number("certified_round");
+  cluster.run_for(12s);
+  // The validator has two relays.
+  const double expected_count =
+      2 * static_cast<double>(cluster.get_leader().get_number("certified_round") - round) / 16;
+  EXPECT_NEAR(static_cast<double>(vote_count), expected_count, 4);
+  EXPECT_NEAR(static_cast<double>(announcement_count), expected_count, 4);
+  EXPECT_EQ(cluster.get_leader().get_number("unreachable_relay_count"), 0);
+  EXPECT_EQ(cluster.get_leader().get_number("stake_online"), cluster.get_chain().total_stake);
+}
+
+TEST_F(AggregatorTest, ShortStallsOfOneAggregatorCauseNoSecondPush) {
+  cluster.run_for(3s);
+  for (int stall_index = 0; stall_index < 20; ++stall_index) {
+    get_aggregator(1).host.pause();
+    cluster.run_for(250ms);
+    get_aggregator(1).host.resume();
+    cluster.run_for(570ms);
+    EXPECT_EQ(sum_validator_numbers("uses_aggregator"), validator_count) << stall_index;
+  }
+}
+
+TEST_F(AggregatorTest, OtherSitesCompleteTheOpenBallotsOfAPausedLeader) {
+  cluster.run_for(3s);
+  ClusterMember& leader = cluster.get_leader();
+  const ClusterMember& collector = cluster.get_member(make_producer_id((leader.get_id().index + 1) % 4));
+  const uint64_t ballot_count = leader.get_number("ballots_total");
+  cluster.wait_until("the leader proposes", [&] { return leader.get_number("ballots_total") > ballot_count; }, 1s);
+  const uint64_t round = leader.get_number("certified_round");
+  leader.host.pause();
+  cluster.run_for(180ms);
+  EXPECT_GT(collector.get_number("certified_round"), round);
+  EXPECT_EQ(collector.get_number("views_started_total"), leader.get_number("views_started_total"));
+}
+
 TEST_F(AggregatorTest, AggregatorsFollowANewLeader) {
   cluster.get_leader().host.crash();
   // The workload's client would wait 1.5 s if it sent to the leader before it saw the link close.
@@ -79,8 +130,10 @@ TEST_F(AggregatorTest, ValidatorsLeaveAnAggregatorThatSendsAnInvalidSum) {
   expect_aggregated_rounds();
 }
 
-TEST_F(AggregatorTest, ValidatorsLeaveAnAggregatorThatDropsVotesAndNoOther) {
-  get_aggregator(1).restart("drop-sums");
+class AggregatorSampleTest : public AggregatorTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(AggregatorSampleTest, ValidatorsLeaveAnAggregatorThatDropsOrDelaysVotesAndNoOther) {
+  get_aggregator(1).restart(GetParam());
   cluster.wait_until("validators use it", [&] { return get_aggregator(1).get_number("subscriber_count") != 0; }, 3s);
   cluster.run_for(7s);
   EXPECT_EQ(get_aggregator(1).get_number("subscriber_count"), 0);
@@ -89,6 +142,9 @@ TEST_F(AggregatorTest, ValidatorsLeaveAnAggregatorThatDropsVotesAndNoOther) {
   EXPECT_EQ(sum_validator_numbers("uses_aggregator"), validator_count);
   expect_aggregated_rounds();
 }
+
+INSTANTIATE_TEST_SUITE_P(Behaviors, AggregatorSampleTest, testing::Values("drop-sums", "delay-sums"),
+                         [](const auto& parameter) { return format_test_name(parameter.param); });
 
 TEST(AggregatorSpreadTest, ValidatorsSpreadOverEquallyDistantDomains) {
   ClusterOptions options = make_cluster_options(4);
@@ -169,11 +225,6 @@ TEST_F(AggregatorChangeTest, GovernanceAddsAndRemovesAggregators) {
   cluster.finish();
 }
 
-std::string format_test_name(std::string name) {
-  std::ranges::replace(name, '-', '_');
-  return name;
-}
-
 /// The parameters are a behavior, and the number of aggregators that have it.
 class AggregatorFaultTest : public AggregatorTest,
                             public testing::WithParamInterface<std::tuple<std::string, uint32_t>> {};
@@ -190,8 +241,8 @@ TEST_P(AggregatorFaultTest, EveryTransferIsFinalWithin1200Milliseconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Behaviors, AggregatorFaultTest,
-                         testing::Combine(testing::Values("crash", "pause", "drop-sums", "withhold-proposals",
-                                                          "inflate-sums"),
+                         testing::Combine(testing::Values("crash", "pause", "drop-sums", "delay-sums",
+                                                          "withhold-proposals", "inflate-sums"),
                                           testing::Values(1, 4)),
                          [](const auto& parameter) {
                            return fmt::format("{}_in_{}", format_test_name(std::get<0>(parameter.param)),
