@@ -82,7 +82,6 @@ class BackupDiskFaultTest(ClusterTestCase):
                     report = self.create_backup(path.name)
                 self.assertEqual((report["complete"], report["unreadable_files"]), (False, [str(path)]))
                 self.assertIn(f"data/{path}", report["corrupt_files"])
-                self.cluster.kill_node(TARGET)
                 self.data_directory.rename(self.get_path("source"))
                 try:
                     restore_report = self.cluster.run_command("restore", self.get_path(path.name), node=TARGET)

@@ -111,6 +111,24 @@ class GenerationTest(RestoreTestCase):
         self.restore_and_recover()
         self.assertEqual(self.cluster.transfer(1, alice["address"], "5.00")["outcome"], "applied")
 
+    def test_backup_under_load_ends_at_a_certificate_and_retires_no_wallet(self):
+        load = self.cluster.start_command("bench", rate=500, seconds=4)
+        shutil.rmtree(self.get_path("backup"))
+        wallets = [self.open_wallet("first")]
+        backup = self.cluster.start_command("backup", node="producer-0", output=self.get_path("backup"))
+        while backup.process.poll() is None:
+            self.assertEqual(self.cluster.transfer(1, wallets[-1]["address"], "1.00")["outcome"], "applied")
+            wallets.append(self.open_wallet(f"owner-{len(wallets)}"))
+        final_height = backup.wait_for_json()["final_height"]
+        load.wait_for_json()
+        recovery = self.restore_and_recover()
+        self.assertGreaterEqual(recovery["generation"]["lock_height"], final_height)
+        self.assertEqual(recovery["lock_height"], recovery["generation"]["lock_height"])
+        for wallet in wallets:
+            if int(wallet["height"]) <= final_height:
+                self.assertEqual(self.cluster.transfer(1, wallet["address"], "1.00")["outcome"], "applied")
+        self.assert_audit_passes(self.cluster)
+
     def test_receipt_of_a_declared_loss_raises_no_alert(self):
         self.assert_payment_applies(self.cluster, receipt=self.get_path("lost.json"))
         self.restore_and_recover()

@@ -1,4 +1,4 @@
-"""A backup copies the blocks last, so it can have a final block without its header and certificate."""
+"""A disk image, or a backup of an earlier version, can have a final block without its header and certificate."""
 
 import shutil
 

@@ -52,6 +52,8 @@ of a newer backup. It now keeps the generation. That SDK's streams fail on a res
 
 ## Payments inside kept blocks
 
+> Later: A backup now [ends at a certificate](certified-backups.md), so it has no such blocks. That entry compares the options which the table below lacks.
+
 Kept blocks execute before the start, under their own rules. A fork that a cut-off leader extended after the replacing opening was final can contain a payment to that id.
 The test of the abandoned opening already had one: the fork's owner withdrew 3.00 that had been sent to the other owner's address.
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "backup/certified_end.hpp"
 #include "backup/file_copy.hpp"
 #include "backup/file_scan.hpp"
 #include "chain/handover.hpp"
@@ -137,16 +138,49 @@ class BackupWriter {
     current_paths_.clear();
     report_.excluded_paths.clear();
     if (!copy_snapshot() || !copy_index()) return false;
+    copy_stable_blocks();
+    const std::optional<BlockLogEnd> log_end = wait_for_final_log_end(options_.data_directory);
     copy_file(finality_copy_path);
     copy_segments("headers", ".headers", ".certificates");
     copy_other_files();
-    copy_segments("blocks", ".offsets", ".blocks");
+    copy_blocks(log_end);
     copy_file(offloaded_height_file_name);
     if (has_lost_replayed_segment() || has_handover_above_headers()) return false;
     const bool is_pruned = copy_file(fs::path("headers") / pruned_height_file_name);
     if (is_pruned) copy_file(pruned_timestamps_file_name);
     return !is_pruned || snapshot_height_ == 0 ||
            read_stored_pruned_height(options_.output_directory / get_backup_path("headers")) < snapshot_height_;
+  }
+
+  /// Copies the bulk of the blocks ahead of the headers, so that the backup ends at a recent certificate. Only
+  /// copy_blocks() adds them to the pass.
+  void copy_stable_blocks() {
+    for (const fs::path& path : list_files("blocks")) {
+      const auto status = find_file_status(options_.data_directory / path);
+      if (path.extension() != block_file_kind.extension || !status || compute_source_version(*status) == Hash{})
+        continue;
+      copy_file(path);
+      current_paths_.erase(get_backup_path(path));
+    }
+  }
+
+  /// With `log_end`, it omits the blocks that the node has stored since then and that the copied files do not finalize.
+  void copy_blocks(const std::optional<BlockLogEnd>& log_end) {
+    const fs::path directory = options_.output_directory / backup_data_name;
+    StoredFinality finality = scan_stored_finality(file_system_, directory / "headers");
+    finality.merge_copy(read_finality_copy(file_system_, directory).value_or(FinalityCopy()));
+    wait_for_stored_block(options_.data_directory, finality.height);
+    copy_segments("blocks", ".offsets", ".blocks");
+    if (!log_end) return;
+    for (const fs::path& path : remove_later_blocks(directory, *log_end, finality.height)) {
+      const std::string backup_path = get_backup_path(path.lexically_relative(directory));
+      if (fs::exists(path)) {
+        report_.manifest[backup_path] = hash_backup_file(path);
+      } else {
+        report_.manifest.erase(backup_path);
+        current_paths_.erase(backup_path);
+      }
+    }
   }
 
   /// Returns true if the pass has a hand-over above its last header, and the node has the missing headers by now.
