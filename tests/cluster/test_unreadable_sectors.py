@@ -34,6 +34,13 @@ class UnreadableSectorTest(ClusterTestCase):
             self.cluster.kill_node(HOLDER)
             self.assert_node_starts(HOLDER, self.get_data_directory(HOLDER) / "blocks/final-certificate", offset)
 
+    def test_newest_headers_and_certificates(self) -> None:
+        for name, pattern in ((HOLDER, "*.headers"), (HOLDER, "*.certificates"), (VALIDATOR, "*.headers")):
+            self.cluster.kill_node(name)
+            path = max(self.get_data_directory(name).rglob(pattern))
+            self.assert_node_starts(name, path, (path.stat().st_size - 1) // PAGE_SIZE * PAGE_SIZE)
+        self.assert_audit_passes(self.cluster)
+
     def test_offsets_and_handovers(self) -> None:
         self.cluster.run_command("cluster", "add", "validator")
         directory = self.get_data_directory(HOLDER)

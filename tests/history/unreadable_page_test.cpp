@@ -7,9 +7,9 @@
 #include "history/snapshot.hpp"
 #include "simulator/simulated_file_system.hpp"
 #include "storage/header_store.hpp"
+#include "storage/stored_finality.hpp"
 #include "support/bad_sector_file.hpp"
 #include "support/decorated_file_system.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -94,6 +94,10 @@ class UnreadablePageTest : public testing::Test {
       }
     }
     EXPECT_GT(failure_count, 0);
+  }
+
+  bool has_bad_sector() const {
+    return std::ranges::any_of(bad_offsets, [](const auto& entry) { return !entry.second.empty(); });
   }
 
   std::unique_ptr<BlockStore> open_blocks() { return BlockStore::open(file_system, "blocks", Hash(), 4).value(); }
@@ -268,6 +272,28 @@ class UnreadableHeaderTest : public UnreadablePageTest {
     return chain.make_finality_proof({range.begin(), range.end()});
   }
 
+  /// Expects that the store has every header and its proof after a repair and a power loss.
+  void repair_and_verify_headers(std::unique_ptr<HeaderStore> store) {
+    // The peer has other certificates.
+    for (Height height = 1; height <= headers.size(); height += 7)
+      store->repair_headers(make_proof(height, std::min<Height>(height + 6, headers.size())));
+    disk.lose_power(PowerLossMode::drop_all);
+    store = open_headers();
+    store->check_heights(list_heights());
+    EXPECT_EQ(store->find_damaged_height(0), std::nullopt);
+    for (const BlockHeader& header : headers) {
+      const FinalityProof proof = store->read_finality_proof(header.height, 1).value();
+      EXPECT_EQ(proof.headers.front(), header);
+      EXPECT_TRUE(verify_finality_linkage(proof));
+    }
+  }
+
+  std::vector<Height> list_heights() const {
+    std::vector<Height> heights(headers.size());
+    std::iota(heights.begin(), heights.end(), 1);
+    return heights;
+  }
+
   const TestChain chain;
   uint64_t segment_height_count = 64;
   std::vector<BlockHeader> headers;
@@ -276,8 +302,6 @@ class UnreadableHeaderTest : public UnreadablePageTest {
 
 TEST_F(UnreadableHeaderTest, BadSectorOfAnOldHeaderIsNotFatal) {
   write_headers(70);
-  std::vector<Height> heights(headers.size());
-  std::iota(heights.begin(), heights.end(), 1);
   const DiskImage image = disk.copy_image();
   for (const std::string& path : {stem + ".headers", stem + ".certificates"}) {
     for (uint64_t offset = 0; offset < image.files.at(path).size(); offset += page_size) {
@@ -285,20 +309,9 @@ TEST_F(UnreadableHeaderTest, BadSectorOfAnOldHeaderIsNotFatal) {
       disk.restore_image(image);
       bad_offsets = {{path, {offset}}};
       auto store = open_headers();
-      store->check_heights(heights);
+      store->check_heights(list_heights());
       ASSERT_TRUE(store->find_damaged_height(0));
-      // The peer has other certificates.
-      for (Height height = 7; height <= headers.size(); height += 7)
-        store->repair_headers(make_proof(height - 6, height));
-      disk.lose_power(PowerLossMode::drop_all);
-      store = open_headers();
-      store->check_heights(heights);
-      EXPECT_EQ(store->find_damaged_height(0), std::nullopt);
-      for (const BlockHeader& header : headers) {
-        const FinalityProof proof = store->read_finality_proof(header.height, 1).value();
-        EXPECT_EQ(proof.headers.front(), header);
-        EXPECT_TRUE(verify_finality_linkage(proof));
-      }
+      repair_and_verify_headers(std::move(store));
     }
   }
 }
@@ -313,11 +326,53 @@ TEST_F(UnreadableHeaderTest, DiskWithManyBadSectorsIsFatal) {
 }
 
 TEST_F(UnreadableHeaderTest, BadSectorOfTheNewestHeaderSegmentIsNotFatal) {
+  // The shortest files have one page. The later headers fill the last page of each file, and begin another segment.
+  for (const Height stored_height : {4, 16, 32, 60}) {
+    disk.restore_image({});
+    bad_offsets.clear();
+    write_headers(stored_height);
+    headers = make_test_headers(chain.get_context().genesis_header, 70);
+    const DiskImage image = disk.copy_image();
+    for (const std::string& path : {stem + ".headers", stem + ".certificates"}) {
+      for (uint64_t offset = 0; offset < image.files.at(path).size(); offset += page_size) {
+        SCOPED_TRACE(fmt::format("offset {} of {} with {} headers", offset, path, stored_height));
+        disk.restore_image(image);
+        bad_offsets = {{path, {offset}}};
+        auto store = open_headers();
+        EXPECT_EQ(get_stored_finality(*store).height, stored_height);
+        EXPECT_TRUE(disk.copy_image().files == image.files);
+        for (Height height = store->get_last_header().height + 2; height <= headers.size(); height += 2) {
+          store->append(make_proof(height - 1, height));
+          store->sync();
+          disk.lose_power(PowerLossMode::drop_all);
+          store = open_headers();
+          ASSERT_EQ(store->get_last_header().height, height);
+        }
+        repair_and_verify_headers(std::move(store));
+        // The error was transient.
+        EXPECT_EQ(std::exchange(bad_offsets[path], {}), std::set{offset});
+        repair_and_verify_headers(open_headers());
+      }
+    }
+  }
+}
+
+TEST_F(UnreadableHeaderTest, BadSectorOfTheNewestSegmentOfARunningStoreIsNotFatal) {
   write_headers(60);
+  auto store = open_headers();
   bad_offsets[stem + ".headers"] = {page_size};
-  const bool has_thrown = throws_io_error([&] { open_headers(); });
-  expect_known_failure("an unreadable header of the newest segment ends every start",
-                       [&] { EXPECT_FALSE(has_thrown); });
+  store->check_heights(std::array<Height, 1>{20});
+  EXPECT_EQ(store->find_damaged_height(0), 20);
+  repair_and_verify_headers(std::move(store));
+}
+
+TEST_F(UnreadableHeaderTest, StartFailsIfBadSectorsHideTheFinalHeight) {
+  write_headers(60);
+  const DiskImage image = disk.copy_image();
+  for (const std::string& path : {stem + ".headers", stem + ".certificates"})
+    bad_offsets[path] = {round_up_to_page(image.files.at(path).size()) - page_size};
+  EXPECT_THROW(open_headers(), IoError);
+  EXPECT_TRUE(disk.copy_image().files == image.files);
 }
 
 TEST_F(UnreadablePageTest, BadSectorOfAnOffsetFileIsNotFatal) {
@@ -359,7 +414,10 @@ TEST_F(UnreadablePageTest, FailedReadChangesNoHeaderFile) {
   }
   const auto read_headers = [&] {
     const auto store = open_headers();
+    EXPECT_EQ(get_stored_finality(*store).height, proofs.size());
     for (const FinalityProof& proof : proofs) {
+      // The node fetches the headers of an unreadable last page again.
+      if (proof.headers[0].height > store->get_last_header().height && has_bad_sector()) throw IoError("bad sector");
       const auto stored_proof = store->read_finality_proof(proof.headers[0].height, 1);
       if (!stored_proof && stored_proof.error().message == "bad sector") throw IoError("bad sector");
       EXPECT_EQ(encode(stored_proof.value()), encode(proof));

@@ -1,4 +1,4 @@
-# Open: an unreadable sector in the newest headers ends the producer after every start
+# An unreadable sector ended the node after every start
 
 **Found by.** A model tester of the core, on version 0.2.0.
 
@@ -33,5 +33,10 @@ offset file. An old segment gets no append, so each opening of it costs a scan.
 unreadable record counts as damaged, and the verified copy from a peer goes to `headers/replacements`, which readers consult first. As with blocks, one
 transient error on the only copy can make it count as lost until a restart. Beyond 1,024 replacements the node stops.
 
-**Still open.** A start must read the newest segment of headers whole, because any of its records may be the only evidence of a final height, and it appends
-there. `BadSectorOfTheNewestHeaderSegmentIsNotFatal` is expected to fail.
+**Fix, for the newest segment.** A start read it whole, because any of its records may be the only evidence of a final height, and then appended there. The invariant is
+now that an unreadable page is neither truncated nor written, and lowers no stored final height. The start passes over such a page. A header that belongs into it goes to
+`replacements`, and certificates continue in the next page. A sync covers both files, so either shows the last synced height; only if both ends are unreadable does the start fail.
+An unreadable file header takes its identity from the segment's other file. Rewriting the file without the page would have been shorter, but destroys what a transient error hides.
+
+`BadSectorOfTheNewestHeaderSegmentIsNotFatal` fails each page of both files at four lengths, appends past it with a power loss after each proof, repairs, and then makes the page
+readable again. `FailedReadChangesNoHeaderFile` now accepts a lower last header beside a bad sector, and requires the exact stored final height instead.

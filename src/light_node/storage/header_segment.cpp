@@ -1,5 +1,8 @@
 #include "storage/header_segment.hpp"
 
+#include "storage/header_replacements.hpp"
+#include "storage/readable_records.hpp"
+
 namespace proofledger {
 
 Result<std::unique_ptr<HeaderSegment>> HeaderSegment::open(const SegmentDirectory& directory, Height first_height) {
@@ -17,26 +20,46 @@ HeaderSegment::HeaderSegment(const SegmentDirectory& directory, Height first_hei
       headers_(std::move(headers)),
       certificates_(std::move(certificates)) {}
 
-std::optional<Height> HeaderSegment::recover() {
+std::optional<Height> HeaderSegment::recover(const HeaderReplacements& replacements) {
   headers_.evict_from_cache(0);
   certificates_.evict_from_cache(0);
+  unreadable_pages_ = list_unreadable_pages(headers_);
   std::optional<Height> last_height;
   Height end_height = first_height_;
   bool is_prefix_intact = true;
-  for (Height height = first_height_; get_header_offset(height) < headers_.get_end_offset(); ++height) {
+  for (Height height = first_height_; directory_.get_first_height(height) == first_height_; ++height) {
+    const auto replacement = replacements.find_replacement(height);
+    if (!replacement && get_header_offset(height) >= headers_.get_end_offset()) break;
+    if (replacement || !is_writable(height)) {
+      end_height = height + 1;
+      if (is_prefix_intact && replacement && replacement->certificate) last_height = height;
+      continue;
+    }
     const auto record = read_header(height);
     if (record) end_height = height + 1;
-    is_prefix_intact = is_prefix_intact && record && (!record->has_certificate() || read_certificate(*record));
-    if (is_prefix_intact && record->has_certificate()) last_height = height;
+    is_prefix_intact &= record.has_value();
+    if (!is_prefix_intact || !record->has_certificate()) continue;
+    const auto certificate = try_read([&] { return read_certificate(*record); });
+    is_prefix_intact = certificate || certificate.error().code == "io_error";
+    if (certificate) last_height = height;
   }
-  uint64_t certificates_end_offset = RecordLog::first_record_offset;
-  while (const auto record = certificates_.find_next_record(certificates_end_offset)) {
-    certificates_end_offset = record->end_offset;
-  }
-  headers_.truncate(get_header_offset(end_height));
-  certificates_.truncate(certificates_end_offset);
+  // A truncation rewrites the page in which it ends.
+  if (is_writable(end_height)) headers_.truncate(std::min(get_header_offset(end_height), headers_.get_end_offset()));
+  recover_certificates();
   sync();
   return last_height;
+}
+
+void HeaderSegment::recover_certificates() {
+  const ScanEnd end = scan_readable_records(certificates_, [](const Record&) {});
+  if (end.is_unreadable) certificate_offset_min_ = end.offset;
+  if (end.offset <= certificates_.get_end_offset()) certificates_.truncate(end.offset);
+}
+
+bool HeaderSegment::is_writable(Height height) const {
+  const auto page =
+      unreadable_pages_.lower_bound(get_header_offset(height) / RecordLog::page_size * RecordLog::page_size);
+  return page == unreadable_pages_.end() || *page >= get_header_offset(height + 1);
 }
 
 HeaderRecord HeaderSegment::write_header(const BlockHeader& header, const QuorumCertificate* certificate) {
@@ -46,7 +69,9 @@ HeaderRecord HeaderSegment::write_header(const BlockHeader& header, const Quorum
 }
 
 uint64_t HeaderSegment::append_certificate(const QuorumCertificate& certificate) {
-  return certificates_.append_record(encode(certificate));
+  const uint64_t offset = std::max(certificates_.get_end_offset(), certificate_offset_min_);
+  certificates_.write_record(offset, encode(certificate));
+  return offset;
 }
 
 void HeaderSegment::write_record(const HeaderRecord& record) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <set>
+
 #include "chain/certificate.hpp"
 #include "storage/segment_directory.hpp"
 
@@ -8,6 +10,8 @@ namespace proofledger {
 
 inline constexpr SegmentFileKind header_file_kind{".headers", {{'P', 'L', 'H', 'E', 'A', 'D', 'E', 'R'}, 1}};
 inline constexpr SegmentFileKind certificate_file_kind{".certificates", {{'P', 'L', 'C', 'E', 'R', 'T', 'I', 'F'}, 1}};
+
+class HeaderReplacements;
 
 struct HeaderRecord {
   BlockHeader header;
@@ -25,9 +29,12 @@ class HeaderSegment {
   static Result<std::unique_ptr<HeaderSegment>> open(const SegmentDirectory& directory, Height first_height);
   HeaderSegment(const SegmentDirectory& directory, Height first_height, RecordLog headers, RecordLog certificates);
 
-  /// Durably truncates each file after its last intact record, since any such record may be the only evidence of a
-  /// final block. Returns the last height of the longest intact prefix that ends with a certificate, if any.
-  std::optional<Height> recover();
+  /// Durably truncates each file after its last intact or unreadable record, since any such record may be the only
+  /// evidence of a final block. Returns the last height with a readable certificate, in the longest prefix without a
+  /// corrupt record, if any. `replacements` count as records. No later write goes to a page that was unreadable.
+  std::optional<Height> recover(const HeaderReplacements& replacements);
+  /// Returns false if recover() could not read a page of the record of `height`.
+  bool is_writable(Height height) const;
 
   /// Replaces the record of `header`, which may be missing. `certificate` may be null.
   HeaderRecord write_header(const BlockHeader& header, const QuorumCertificate* certificate);
@@ -52,11 +59,15 @@ class HeaderSegment {
 
  private:
   uint64_t get_header_offset(Height height) const;
+  void recover_certificates();
 
   const SegmentDirectory& directory_;
   Height first_height_;
   RecordLog headers_;
   RecordLog certificates_;
+  /// The offsets of the pages of `headers_` that recover() could not read.
+  std::set<uint64_t> unreadable_pages_;
+  uint64_t certificate_offset_min_ = 0;
   std::atomic<bool> are_names_synced_ = false;
 };
 

@@ -12,6 +12,7 @@
 #include "storage/missing_certificates.hpp"
 #include "storage/pending_records.hpp"
 #include "storage/pruned_height_file.hpp"
+#include "storage/readable_records.hpp"
 #include "storage/segment_cache.hpp"
 #include "storage/stored_finality.hpp"
 
@@ -33,14 +34,6 @@ std::optional<Height> find_next_height(const std::set<Height>& heights, Height p
   if (heights.empty()) return std::nullopt;
   const auto next = heights.upper_bound(previous_height);
   return next != heights.end() ? *next : *heights.begin();
-}
-
-/// Returns the Result of `read`, which must write nothing, or "io_error" if it throws IoError.
-template <typename Read>
-std::invoke_result_t<Read> try_read(const Read& read) try {
-  return read();
-} catch (const IoError& error) {
-  return make_error("io_error", "{}", error.what());
 }
 
 std::string format_pruned_hint(const Membership& membership) {
@@ -75,9 +68,6 @@ class SegmentedHeaderStore final : public HeaderStore {
     // Damage can take all headers above the pruned height. The last one that remains must be readable.
     pruned_height_ = std::min(*pruned_height, std::max<Height>(*last_height, 1) - 1);
     if (pruned_height_ != *pruned_height) write_pruned_height(file_system_, path_, chain_id_, pruned_height_);
-    auto segment = segments_.open_segment(std::max<Height>(*last_height, 1));
-    PROOFLEDGER_RETURN_IF_ERROR(segment);
-    active_segment_ = std::move(*segment);
     for (Height height = *last_height; height > pruned_height_ && recent_entries_.size() < recent_header_count;
          --height) {
       auto entry = load_entry(height);
@@ -104,11 +94,11 @@ class SegmentedHeaderStore final : public HeaderStore {
         active_segment_->sync();
         active_segment_ = segments_.open_segment_or_throw(header.height);
         // A crash can leave a torn certificate file without its header file.
-        active_segment_->recover();
+        active_segment_->recover(replacements_);
       }
       Entry& entry = entries.emplace_back();
       if (&header == &proof.headers.back()) entry.certificate = std::make_shared<QuorumCertificate>(proof.certificate);
-      entry.record = active_segment_->write_header(header, entry.certificate.get());
+      entry.record = append_header(header, entry.certificate.get());
     }
     if (finality_copy_) finality_copy_->write_certificate(proof.certificate);
     if (is_skip) record_damage(last_header.height + 1, {});
@@ -366,11 +356,11 @@ class SegmentedHeaderStore final : public HeaderStore {
            proof.headers.size() < retained_proof_header_count_max) {
       const auto segment = segments_.find_segment(parent.height + 1, "corrupt");
       if (!segment) break;
-      const auto record = (*segment)->read_header(parent.height + 1);
+      const auto record = try_read([&] { return (*segment)->read_header(parent.height + 1); });
       if (!record || !verify_header_parent(parent, record->header)) break;
       parent = proof.headers.emplace_back(record->header);
       if (!record->has_certificate()) continue;
-      const auto certificate = (*segment)->read_certificate(*record);
+      const auto certificate = try_read([&] { return (*segment)->read_certificate(*record); });
       if (!certificate || certificate->vote.justify_tip != make_reference(parent)) continue;
       proof.certificate = *certificate;
       return proof;
@@ -410,16 +400,28 @@ class SegmentedHeaderStore final : public HeaderStore {
     return active_segment_;
   }
 
-  /// Returns the height after which appends continue. A proof can span segments, so it may precede the newest one.
+  /// Returns the height after which appends continue, and makes its segment the active one. A proof can span segments,
+  /// so it may precede the newest one.
   Result<Height> drop_torn_suffix() {
-    for (auto first_height = directory_.find_last_segment(); first_height;
-         first_height = directory_.find_last_segment(*first_height)) {
-      const auto last_height =
-          HeaderSegment::open(directory_, *first_height).map([](const auto& segment) { return segment->recover(); });
-      PROOFLEDGER_RETURN_IF_ERROR(last_height);
-      if (last_height->has_value() || *first_height == 1) return last_height->value_or(0);
+    for (Height first_height = directory_.find_last_segment().value_or(1);;
+         first_height = directory_.find_last_segment(first_height).value_or(1)) {
+      auto segment = segments_.open_segment(first_height);
+      PROOFLEDGER_RETURN_IF_ERROR(segment);
+      active_segment_ = std::move(*segment);
+      const std::optional<Height> last_height = active_segment_->recover(replacements_);
+      if (last_height || first_height == 1) return last_height.value_or(0);
     }
-    return HeaderSegment::open(directory_, 1).map([](const auto& segment) { return segment->recover().value_or(0); });
+  }
+
+  /// Needs `write_mutex_`.
+  HeaderRecord append_header(const BlockHeader& header, const QuorumCertificate* certificate) {
+    if (active_segment_->is_writable(header.height) && !replacements_.find_replacement(header.height)) {
+      return active_segment_->write_header(header, certificate);
+    }
+    const HeaderReplacement replacement{header, certificate != nullptr ? std::optional(*certificate) : std::nullopt};
+    replacements_.add_replacements({&replacement, 1}, pruned_height_);
+    // scan_stored_finality() reads only the segment.
+    return {header, certificate != nullptr ? active_segment_->append_certificate(*certificate) : 0};
   }
 
   Result<FinalityProof> read_proof(Height first_height, size_t header_count_target) const {

@@ -67,6 +67,13 @@ Frame encode_file_header(const FileIdentity& identity) {
   return header;
 }
 
+bool has_record_after_first_page(const RecordLog& log) {
+  for (uint64_t offset = RecordLog::page_size; offset < log.get_end_offset(); offset += frame_size) {
+    if (log.read_declared_end_offset(offset)) return true;
+  }
+  return false;
+}
+
 std::string_view format_magic(const FileMagic& magic) {
   return {magic.data(), magic.size()};
 }
@@ -110,9 +117,11 @@ Result<RecordLog> RecordLog::open(FileSystem& file_system, const std::filesystem
     stored_identity = read_file_identity(*log.file_);
   } catch (const IoError&) {
     // The header may be intact, so it is not written again.
-    if (mode == OpenMode::read_only ||
-        !log.infer_identity(identity, oldest_version.value_or(identity.format.version), page_size))
+    if (log.infer_identity(identity, oldest_version.value_or(identity.format.version), page_size)) return log;
+    // No readable record contradicts `identity`, but only a format with one version leaves no choice.
+    if (oldest_version.value_or(identity.format.version) != identity.format.version || has_record_after_first_page(log))
       throw;
+    log.set_identity(identity);
     return log;
   }
   if (stored_identity) {

@@ -53,8 +53,8 @@ class RecordLog {
 
   /// Fails like check_file_identity(). In a writable file, a missing or corrupt header is written again, which is safe
   /// because every record's checksum binds the identity. In a read-only file it fails with "corrupt". Syncs nothing.
-  /// An existing file keeps its format version, which the caller must then read and write. If the header of a writable
-  /// file is unreadable, a later record that is intact under `identity` stands in for it; without one, it throws.
+  /// An existing file keeps its format version, which the caller must then read and write. An unreadable header throws,
+  /// unless a later record is intact under `identity`, or the format has one version and no later page has a record.
   static Result<RecordLog> open(FileSystem& file_system, const std::filesystem::path& path, OpenMode mode,
                                 const FileIdentity& identity, std::optional<uint32_t> oldest_version = {});
 

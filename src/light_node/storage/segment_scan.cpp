@@ -5,26 +5,45 @@
 #include "storage/header_segment.hpp"
 #include "storage/height_name.hpp"
 #include "storage/pruned_height_file.hpp"
+#include "storage/readable_records.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
 
-/// Calls `visit` with each intact record of the newest file of `kind` that has one.
+/// Like open_record_file(). If the file header is unreadable, the segment's file of `other_kind` gives the identity.
+std::optional<RecordLog> open_segment_file(FileSystem& file_system, const std::filesystem::path& path,
+                                           const SegmentFileKind& kind, const SegmentFileKind& other_kind) try {
+  return open_record_file(file_system, path);
+} catch (const IoError&) {
+  const auto other_path = std::filesystem::path(path).replace_extension(other_kind.extension);
+  auto identity = read_file_identity(*file_system.open_file(other_path, OpenMode::read_only));
+  if (!identity) throw;
+  identity->format = kind.format;
+  auto log = RecordLog::open(file_system, path, OpenMode::read_only, *identity);
+  if (!log) throw;
+  return std::move(*log);
+}
+
+/// Calls `visit` with each intact record of the newest file of `kind` that has one. Returns false if an unreadable page
+/// follows the last of them.
 template <typename Value, typename Visitor>
-void visit_newest_records(FileSystem& file_system, const std::filesystem::path& directory, const SegmentFileKind& kind,
-                          Visitor visit) {
+bool visit_newest_records(FileSystem& file_system, const std::filesystem::path& directory, const SegmentFileKind& kind,
+                          const SegmentFileKind& other_kind, Visitor visit) {
+  bool is_end_readable = true;
   const auto paths = list_segment_files(file_system, directory, kind.extension);
   for (const auto& [first_height, path] : boost::adaptors::reverse(paths)) {
-    const auto log = open_record_file(file_system, path);
+    const auto log = open_segment_file(file_system, path, kind, other_kind);
     if (!log) continue;
-    uint64_t offset = RecordLog::first_record_offset;
-    while (const auto record = log->find_next_record(offset)) {
-      offset = record->end_offset;
-      if (const auto value = decode<Value>(record->payload)) visit(*value);
-    }
-    if (offset != RecordLog::first_record_offset) return;
+    bool has_record = false;
+    const ScanEnd end = scan_readable_records(*log, [&](const Record& record) {
+      has_record = true;
+      if (const auto value = decode<Value>(record.payload)) visit(*value);
+    });
+    is_end_readable &= !end.is_unreadable;
+    if (has_record) break;
   }
+  return is_end_readable;
 }
 
 }  // namespace
@@ -52,17 +71,23 @@ std::map<Height, std::filesystem::path> list_segment_files(const FileSystem& fil
 
 StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesystem::path& directory) {
   StoredFinality finality;
-  visit_newest_records<QuorumCertificate>(
-      file_system, directory, certificate_file_kind, [&](const QuorumCertificate& certificate) {
+  const bool has_last_certificate = visit_newest_records<QuorumCertificate>(
+      file_system, directory, certificate_file_kind, header_file_kind, [&](const QuorumCertificate& certificate) {
         // A repaired certificate follows those of later heights.
         if (certificate.vote.justify_tip.height < finality.height) return;
         finality = {
             .height = certificate.vote.justify_tip.height, .epoch = certificate.vote.epoch, .certificate = certificate};
       });
-  visit_newest_records<HeaderRecord>(file_system, directory, header_file_kind, [&](const HeaderRecord& record) {
-    finality.header_height = std::max(finality.header_height, record.header.height);
-    finality.epoch = std::max(finality.epoch, record.header.epoch);
-  });
+  const bool has_last_header = visit_newest_records<HeaderRecord>(
+      file_system, directory, header_file_kind, certificate_file_kind, [&](const HeaderRecord& record) {
+        finality.header_height = std::max(finality.header_height, record.header.height);
+        finality.epoch = std::max(finality.epoch, record.header.epoch);
+      });
+  // A sync covers both files, so either one shows the last synced height.
+  if (!has_last_certificate && !has_last_header) {
+    throw IoError(fmt::format("the last header and the last certificate in {} are unreadable; replace the disk",
+                              directory.string()));
+  }
   finality.height = std::max(finality.height, finality.header_height);
   return finality;
 }
