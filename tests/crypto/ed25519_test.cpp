@@ -219,6 +219,47 @@ TEST(Ed25519Test, ListOfManyKeysAgreesOnEverySmallOrderComponent) {
   EXPECT_GE(compare_list_with_libsodium(signatures), 128);
 }
 
+/// Returns the encodings with a y from p to 2^255 - 1, and those of the two points with x = 0 that have the sign bit.
+std::vector<Element> list_non_canonical_points() {
+  std::vector<Element> points{identity_point, order_two_point};
+  for (Element& point : points) point.bytes.back() |= 0x80;
+  for (Element point = order_two_point; point.bytes.front()++ != 0xFF;) {
+    points.push_back(point);
+    points.emplace_back(point).bytes.back() |= 0x80;
+  }
+  return points;
+}
+
+// The equation holds for the encodings of small order, whose logarithm is taken as 0, and for each unreduced response.
+TEST(Ed25519Test, ListOfManyKeysRejectsEveryNonCanonicalEncodingAndNoNeighbour) {
+  const std::vector<Element> points = list_non_canonical_points();
+  ASSERT_EQ(points.size(), 40);
+  std::vector<CraftedSignature> signatures;
+  for (const Element& point : points) {
+    for (uint8_t message = 0; message < 8; ++message) {
+      const Element secret{{3, message}};
+      signatures.emplace_back(point, Element{}, multiply_base(nonce_scalar), nonce_scalar, message);
+      signatures.emplace_back(multiply_base(secret), secret, point, Element{}, message);
+      signatures.push_back(craft_signature(signatures.size()));
+    }
+  }
+  // Any reduced response plus 14 L is below 2^256.
+  for (size_t multiple = 1; multiple <= 14; ++multiple) {
+    Element& response = signatures.emplace_back(craft_signature(signatures.size())).response;
+    for (size_t count = 0; count < multiple; ++count)
+      sodium_add(response.bytes.data(), group_order.bytes.data(), group_order.bytes.size());
+  }
+  EXPECT_EQ(compare_list_with_libsodium(signatures), (points.size() * 16) + 14);
+  // In a list with one invalid signature, no other failure makes the verifier check each equation.
+  std::vector<CraftedSignature> neighbours;
+  for (size_t index = 0; index < 64; ++index) neighbours.push_back(craft_signature(index));
+  for (size_t index = 0; index < signatures.size(); index += index < points.size() * 24 ? 7 : 1) {
+    std::vector<CraftedSignature> list = neighbours;
+    list[index % list.size()] = signatures[index];
+    EXPECT_EQ(compare_list_with_libsodium(list), index < points.size() * 24 && index % 3 == 2 ? 0 : 1) << index;
+  }
+}
+
 TEST(Ed25519Test, ErrorsThatCancelInAPlainSumAreFound) {
   std::vector<CraftedSignature> signatures;
   signatures.reserve(100);
