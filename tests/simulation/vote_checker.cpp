@@ -147,6 +147,7 @@ VoteChecker::History& VoteChecker::get_history(const ClusterMember& validator) {
   History& history = histories_[validator.get_id()];
   if (std::exchange(history.data_loss_count, validator.data_loss_count) != validator.data_loss_count) {
     history.bases.clear();
+    history.adopted_join = {};
     if (!history.votes.empty()) history.lost_rank = history.votes.rbegin()->first;
     history.data_loss_time = validator.data_loss_time;
   }
@@ -214,6 +215,12 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
     // A record that was lost in an earlier view is replaced by a halt recovery, or counts as faulty.
     if (vote.justify_rank.view != vote.rank.view || (vote.rank.view != rank.view && vote.rank <= history.lost_rank))
       continue;
+    if (const Join& join = history.adopted_join; vote.rank < join.base_rank && vote.rank.view != rank.view) {
+      PROOFLEDGER_CHECK(!are_conflicting(join.base_tip, proposal.commit_tip, &BlockReference::header_hash),
+                        "{} for a commit tip that does not extend the base {} that it adopted", format_vote(),
+                        format_rank(join.base_rank));
+      break;
+    }
     PROOFLEDGER_CHECK(!are_conflicting(vote.justify_tip, proposal.commit_tip, &BlockReference::header_hash),
                       "{} for a commit tip that does not extend the block that it locked at {}", format_vote(),
                       format_rank(vote.rank));
@@ -247,6 +254,10 @@ void VoteChecker::check_join(const ClusterMember& validator, const ObservedJoin&
   for (const auto& [view, lock] : history.locks) {
     PROOFLEDGER_CHECK(view >= join.view || join.base_rank >= lock, "{} on the base {}, below its lock {}",
                       format_join(), format_rank(join.base_rank), format_rank(lock));
+  }
+  if (!validator.get_status().is_ready && certified_votes_.contains(join.base_rank) &&
+      join.base_rank > history.adopted_join.base_rank) {
+    history.adopted_join = join;
   }
   Rank& base = history.bases.try_emplace(join.view, join.base_rank).first->second;
   base = std::min(base, join.base_rank);

@@ -60,6 +60,8 @@ class VoteChecker {
     std::map<View, Rank> locks;
     /// By the view of the Join, the lowest base. A Join that was lost with a disk binds no later vote.
     std::map<View, Rank> bases;
+    /// Of the Joins that it signed before it was ready, the one with the highest base, which became its lock.
+    Join adopted_join;
     uint64_t data_loss_count = 0;
     /// The last vote before the last loss of data.
     Rank lost_rank;
