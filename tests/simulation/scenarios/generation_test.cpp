@@ -123,6 +123,9 @@ TEST_F(GenerationScenarioTest, BlocksOfOneHolderAreKeptEvenIfTheirTimestampsAreS
   cluster.run_for(40s);
   const RecoveryDraft draft = create_draft();
   EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+  RecoveryDraft shortened = draft;
+  shortened.generation.value().start.kept_tip = draft.get_recovery().locked_block.key;
+  EXPECT_FALSE(has_uncertain_payment(cluster, shortened));
   ASSERT_TRUE(governance.apply_draft(draft));
   expect_generation(draft);
   EXPECT_LE(stored_transfer.height, draft.get_kept_height());
@@ -195,6 +198,7 @@ TEST_F(GenerationScenarioTest, CustodyDoesNotKeepAPaymentToARetiredAccount) {
   const RecoveryDraft draft =
       governance.create_draft({.accepted_warnings = {"witnesses_missing", "recipient_uncertain"}});
   EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing", "recipient_uncertain"));
+  EXPECT_TRUE(has_uncertain_payment(cluster, draft));
   // This leader extends the stored blocks, as if it had missed the start.
   install_first_leader(draft, "ignore-generation");
   ASSERT_TRUE(governance.apply_draft(draft));
