@@ -252,6 +252,7 @@ TEST(Ed25519Test, ListOfManyKeysRejectsEveryNonCanonicalEncodingAndNoNeighbour) 
   EXPECT_EQ(compare_list_with_libsodium(signatures), (points.size() * 16) + 14);
   // In a list with one invalid signature, no other failure makes the verifier check each equation.
   std::vector<CraftedSignature> neighbours;
+  neighbours.reserve(64);
   for (size_t index = 0; index < 64; ++index) neighbours.push_back(craft_signature(index));
   for (size_t index = 0; index < signatures.size(); index += index < points.size() * 24 ? 7 : 1) {
     std::vector<CraftedSignature> list = neighbours;
