@@ -32,7 +32,7 @@ add_module_group(light_node chain proof storage membership overlay consensus net
 add_module_group(state_machine ids ledger ordering execution api)
 add_module_group(full_node history availability objects recovery backup prover proving
   access sessions queries admission ingress http_api diagnosis explorer replication producer replica)
-add_module_group(clients client xml csv iso20022 wallet payout)
+add_module_group(clients client xml csv iso20022 wallet stream webhook payout)
 add_module_group(tools bench deployment audit governance import cli)
 include(cmake/client_library.cmake)
 if(NOT PROJECT_IS_TOP_LEVEL)
@@ -40,6 +40,7 @@ if(NOT PROJECT_IS_TOP_LEVEL)
 endif()
 
 add_subdirectory(examples)
+add_subdirectory(python)
 add_subdirectory(packaging)
 
 # `proofledger cluster restart --fault` needs proofledger-faulty-node, so it is built without BUILD_TESTING too.

@@ -66,6 +66,12 @@ install(FILES proofledger-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/proofledger-c
 install(EXPORT proofledger-targets NAMESPACE proofledger::
   DESTINATION ${library_directory}/cmake/proofledger COMPONENT development)
 
+# python/CMakeLists.txt installs its files.
+add_package(python python3-proofledger "Python client of the proofledger payments ledger
+Pays, streams outcomes and verifies receipts.")
+set(${package_prefix}_PACKAGE_SECTION python)
+set(${package_prefix}_PACKAGE_DEPENDS ${python_dependencies})
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_VERBATIM_VARIABLES ON)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)

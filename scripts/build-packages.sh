@@ -4,6 +4,6 @@ source "$(dirname "$0")/common.sh"
 
 # Directories in the packages get their modes from the umask.
 umask 022
-scripts/build.sh release programs proofledger_client_library
+scripts/build.sh release programs proofledger_client_library python_package
 rm -rf build/release/packages
 cpack --config build/release/CPackConfig.cmake

@@ -28,10 +28,11 @@ QUICK_STAGES = {
 }
 DEPENDENT_STAGES = {
     "model": ("test", ["spec/*"]),
-    "cluster": ("cluster", ["src/*", "tests/cluster/*", "tests/faults/*", "tests/fixtures/*", "monitoring/*"]),
+    "cluster": ("cluster", ["src/*", "tests/cluster/*", "tests/faults/*", "tests/fixtures/*", "monitoring/*",
+                            "python/*"]),
     "sdk-cluster": ("cluster", ["src/*", "sdk/*"]),
     "history": ("cluster", ["src/*", "checker/*"]),
-    "packages": ("cluster", ["src/*", "cmake/*", "examples/*", "packaging/*", "tests/packaging/*"]),
+    "packages": ("cluster", ["src/*", "cmake/*", "examples/*", "packaging/*", "python/*", "tests/packaging/*"]),
 }
 
 
@@ -90,7 +91,7 @@ def list_cpp_steps(existing_names: list[str], selection: Selection) -> Iterator[
 
 
 def list_changed_cluster_test_steps(existing_names: list[str]) -> Iterator[Step]:
-    build_command = ["scripts/build.sh", "release", "programs", "sign_transactions"]
+    build_command = ["scripts/build.sh", "release", "programs", "sign_transactions", "python_package"]
     if names := filter_names(existing_names, "tests/cluster/test_*.py"):
         yield make_step("cluster", join_names(names), build_command,
                         make_ctest_command("tests/cluster", "-R", rf"^cluster\.({join_names(names, '|')})$"))

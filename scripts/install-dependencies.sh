@@ -8,7 +8,7 @@ packages=(
   libboost1.81-dev libboost-json1.81-dev libssl-dev libsodium-dev librust-blake3-dev librocksdb-dev
   libtomlplusplus-dev libcli11-dev libspdlog-dev prometheus-cpp-dev libcsv-dev libxxhash-dev libjemalloc-dev libexpected-dev
   libicu-dev libcurl4-openssl-dev libpugixml-dev libexpat1-dev libzip-dev
-  librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev
+  python3-dev pybind11-dev python3-wheel librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev
 )
 # CMake fetches blst with npm, and any npm will do.
 if ! command -v npm >/dev/null; then packages+=(npm); fi
@@ -16,7 +16,7 @@ case "${1:-}" in
   build | checker) ;;
   packages) packages+=(dpkg-dev file) ;;
   test) packages+=(clang-format-22 clang-tidy-22 clang-tools-22 clang-22 libclang-rt-22-dev openssl python3
-    python3-jsonschema python3-yaml python3-openpyxl
+    python3-jsonschema python3-yaml python3-openpyxl python3-pip python3-venv
     shellcheck flake8 mypy spin prometheus chromium fonts-liberation dpkg-dev file git
     systemd iproute2 libnss3-tools tzdata curl) ;;
   *)

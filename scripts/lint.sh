@@ -2,7 +2,7 @@
 # Usage: lint.sh format|fix-format|scripts|links|checker|sdk|tidy
 source "$(dirname "$0")/common.sh"
 
-source_directories=(src tests bench examples)
+source_directories=(src tests bench examples python)
 
 list_sources() {
   find "${source_directories[@]}" \( -name '*.cpp' -o -name '*.hpp' \) -print0

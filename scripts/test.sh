@@ -69,7 +69,7 @@ run_stage() {
     asan | tsan) scripts/build.sh "$1" test_programs && run_ctest "$1" --label-exclude cluster ;;
     prebuild) build_sanitized_programs ;;
     model) spec/check.sh ;;
-    cluster) scripts/build.sh release programs sign_transactions && run_ctest release --label-regex cluster ;;
+    cluster) scripts/build.sh release programs sign_transactions python_package && run_ctest release --label-regex cluster ;;
     fuzz) scripts/fuzz.sh ;;
     checker) npm --prefix checker run --silent build && scripts/lint.sh checker && npm --prefix checker test ;;
     sdk) npm --prefix sdk run --silent build && scripts/lint.sh sdk && npm --prefix sdk test ;;

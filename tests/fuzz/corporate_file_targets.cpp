@@ -1,12 +1,14 @@
-// The readers of xlsx workbooks and pain.001 messages.
+// The readers of xlsx workbooks and pain.001 messages, and of the cursors and secrets of webhooks.
 
 #include <boost/algorithm/string/split.hpp>
 #include <fstream>
 
 #include "fuzz/targets.hpp"
 #include "payout/status_report.hpp"
+#include "stream/outcome_cursor.hpp"
 #include "support/corporate_files.hpp"
 #include "support/temporary_directory.hpp"
+#include "webhook/webhook_secret.hpp"
 #include "xml/xml_reader.hpp"
 
 namespace proofledger {
@@ -76,6 +78,13 @@ bool read_message(ByteSpan input) {
   return true;
 }
 
+bool read_cursor(ByteSpan input) {
+  const Result<OutcomeCursor> cursor = parse_outcome_cursor(as_string_view(input));
+  PROOFLEDGER_ASSERT(!cursor || parse_outcome_cursor(format_outcome_cursor(*cursor)) == *cursor,
+                     "{:?} parses to another cursor", format_outcome_cursor(*cursor));
+  return cursor.has_value();
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_corporate_file_targets() {
@@ -85,7 +94,10 @@ std::vector<FuzzTarget> list_corporate_file_targets() {
     return make_seeds(text);
   };
   return {{"payout_xlsx", make_workbook_seeds, read_workbook_parts},
-          {"payout_pain001", [] { return make_seeds(sample_credit_transfers); }, read_message}};
+          {"payout_pain001", [] { return make_seeds(sample_credit_transfers); }, read_message},
+          {"outcome_cursor", [] { return make_seeds(format_outcome_cursor({{5, 2}, Hash(), 7})); }, read_cursor},
+          {"webhook_secret", [] { return make_seeds("whsec_" + std::string(32, 'A')); },
+           [](ByteSpan input) { return parse_webhook_secret(as_string_view(input)).has_value(); }}};
 }
 
 }  // namespace proofledger

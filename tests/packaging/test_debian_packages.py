@@ -31,7 +31,7 @@ class PackageTestCase(InstallationTestCase):
 
 class ContentTest(PackageTestCase):
     def test_all_parts_have_one_version(self):
-        self.assertCountEqual(PACKAGE_FILES, [*PROGRAM_NAMES, "libproofledger-dev"])
+        self.assertCountEqual(PACKAGE_FILES, [*PROGRAM_NAMES, "libproofledger-dev", "python3-proofledger"])
         self.assert_programs_are_installed()
         self.assertEqual(harness.run_command("--version")["version"], VERSION)
         for package_file in PACKAGE_FILES.values():
@@ -46,6 +46,17 @@ class ContentTest(PackageTestCase):
         self.assertIn("librocksdb", get_dependencies("proofledger-producer"))
         self.assertIn("libcurl4", get_dependencies("proofledger-producer"))
         self.assertNotRegex(get_dependencies("proofledger-validator"), "librocksdb|libcurl|libpugixml|proofledger")
+
+    def test_only_the_command_needs_the_libraries_of_corporate_files(self):
+        for name, package_file in PACKAGE_FILES.items():
+            dependencies = run_program("dpkg-deb", "--field", package_file, "Depends")
+            self.assertEqual(re.findall("libexpat|libzip", dependencies),
+                             ["libexpat", "libzip"] if name == "proofledger" else [], name)
+
+    def test_python_package_imports(self):
+        output = run_program("/usr/bin/python3", "-B", "-c", "import proofledger; print(proofledger.__version__)",
+                             env={"PYTHONPATH": self.root / "usr/lib/python3/dist-packages"}, cwd=self.root)
+        self.assertEqual(output.strip(), VERSION)
 
     def test_units_are_valid_and_hardened(self):
         for role in ROLES:

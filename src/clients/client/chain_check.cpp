@@ -7,7 +7,8 @@ bool is_never_sufficient(std::span<const Answer>) {
   return false;
 }
 
-/// Returns a height up to which the generations that started after `generation` kept all blocks, or 0.
+}  // namespace
+
 Height find_kept_height(const Registry& registry, uint64_t generation) {
   const std::vector<Generation>& generations = registry.generations;
   if (generation != 0 && std::ranges::count(generations, generation, &Generation::number) == 0) return 0;
@@ -15,8 +16,6 @@ Height find_kept_height(const Registry& registry, uint64_t generation) {
   if (successor == generations.end()) return 0;
   return std::ranges::min_element(successor, generations.end(), {}, &Generation::lock_height)->lock_height;
 }
-
-}  // namespace
 
 Error ChainMismatch::make_error() const {
   return {"chain_mismatch",

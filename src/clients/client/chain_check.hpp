@@ -18,6 +18,9 @@ struct ChainMismatch {
   Error make_error() const;
 };
 
+/// Returns a height up to which the generations that started after `generation` kept all blocks, or 0.
+Height find_kept_height(const Registry& registry, uint64_t generation);
+
 /// `seen_chain` has a header that the running chain lacks. `generation` was current at or before its newest header.
 /// Also reports that header to the producers, which alert their operator.
 ChainMismatch locate_mismatch(Client& client, const SeenChain& seen_chain, uint64_t generation);

@@ -1,1 +1,2 @@
 add_module(wallet proofledger_client)
+make_position_independent(proofledger_wallet)

@@ -1,5 +1,5 @@
 add_module(cli proofledger_audit proofledger_backup proofledger_bench proofledger_deployment proofledger_diagnosis
-  proofledger_governance proofledger_import CLI11::CLI11)
+  proofledger_governance proofledger_import proofledger_webhook CLI11::CLI11)
 
 add_executable(proofledger main.cpp)
 target_link_libraries(proofledger PRIVATE proofledger_cli)

@@ -34,6 +34,7 @@ void add_payment_key_commands(CommandLine& command_line, CLI::App& wallet_group)
 void add_import_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_salt_command(CommandLine& command_line);
 void add_receipt_commands(CommandLine& command_line);
+void add_webhook_commands(CommandLine& command_line);
 void add_token_commands(CommandLine& command_line);
 void add_bench_command(CommandLine& command_line);
 

@@ -26,6 +26,7 @@ int main(int argument_count, char** arguments) try {
   add_wallet_commands(command_line);
   add_salt_command(command_line);
   add_receipt_commands(command_line);
+  add_webhook_commands(command_line);
   add_token_commands(command_line);
   add_bench_command(command_line);
   add_audit_commands(command_line);

@@ -1,0 +1,2 @@
+add_module(stream proofledger_wallet)
+make_position_independent(proofledger_stream)

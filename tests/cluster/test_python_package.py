@@ -1,0 +1,127 @@
+"""Uses the Python package, installed from its wheel, against a cluster."""
+
+import importlib
+import itertools
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+from payout_case import PayoutTestCase, Row, format_amount, issue_token, make_rows, pause_finality
+from python_package import install_wheel
+
+
+class PythonPackageTest(PayoutTestCase):
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.package_directory = install_wheel(cls.workspace.directory / "environment")
+        sys.path.insert(0, str(cls.package_directory))
+        cls.package = importlib.import_module("proofledger")
+        cls.client = cls.package.Client(cls.cluster.genesis_file)
+
+    def load_wallet(self, client=None):
+        return (client or self.client).load_wallet(self.sender,
+                                                   wallet_seed_file=self.cluster.directory / "wallet-seed.key")
+
+    def assert_raises_code(self, code, function, *arguments, **options):
+        with self.assertRaises(self.package.LedgerError) as context:
+            function(*arguments, **options)
+        self.assertEqual(context.exception.code, code, context.exception)
+
+    def test_key_pays_once_and_its_receipt_verifies_offline(self):
+        wallet = self.load_wallet()
+        self.assertEqual(wallet.look_up_payment("a-1").status, "unused")
+        result = wallet.send_payment("a-1", "pl-0000000002-0055", Decimal("12.500"), "Müller")
+        self.assertEqual((result.status, result.is_repeat, result.outcome.reference), ("applied", False, "Müller"))
+        self.assertEqual(result.outcome.postings, [self.package.Posting(1250, self.sender, 2, "USD", Decimal("12.5"))])
+        self.assertEqual(result.outcome.payment_id, wallet.derive_payment_id("a-1"))
+        self.assertTrue(wallet.send_payment("a-1", 2, "12.50", "Müller").is_repeat)
+        self.assertEqual(wallet.send_payment("a-1", 2, "12.51", "Müller").status, "conflict")
+        self.assertEqual(wallet.look_up_payment("a-1").outcome, result.outcome)
+        self.assertTrue(self.run_payout([Row("a-1", 2, 1250, "Müller")], resume=True)["is_already_paid"])
+        self.assertEqual(wallet.prove_balance().total, Decimal("999987.50"))
+
+        receipt = result.outcome.format_receipt()
+        self.assertEqual(self.package.verify_receipt(receipt, self.cluster.genesis_file), result.outcome)
+        self.get_path("receipt.json").write_text(receipt)
+        self.assertEqual(self.cluster.verify_receipt(self.get_path("receipt.json"))["outcome"], "applied")
+        self.assertIn('"1250"', receipt)
+        self.assert_raises_code("receipt_transaction_mismatch", self.package.verify_receipt,
+                                receipt.replace('"1250"', '"9250"'), self.cluster.genesis_file)
+        self.assert_raises_code("json_invalid", self.package.verify_receipt, "{", self.cluster.genesis_file)
+
+    def test_invalid_payment_prevents_the_whole_list(self):
+        wallet = self.load_wallet()
+        valid = [self.package.Payment(row.key, row.recipient, "1") for row in make_rows(5000)]
+        for code, fields in [("amount_invalid", ("a", 2, Decimal("0.001"))), ("amount_invalid", ("a", 2, "0")),
+                             ("amount_invalid", ("a", 2, Decimal("NaN"))), ("amount_invalid", ("a", 2, "-1")),
+                             ("address_invalid", ("a", "pl-0000000003-0055", "1")),
+                             ("address_invalid", ("a", True, "1")), ("address_invalid", ("a", 2**32 + 2, "1")),
+                             ("idempotency_key_invalid", ("", 2, "1")), ("reference_invalid", ("a", 2, "1", "\0"))]:
+            self.assert_raises_code(code, wallet.send_payments, [*valid, self.package.Payment(*fields)])
+        for amount in [0.1, 5]:
+            self.assertRaises(TypeError, wallet.send_payment, "a", 2, amount)
+        self.assert_raises_code("read_only", self.client.load_wallet(self.sender).send_payment, "a", 2, "1")
+        self.assert_raises_code("wrong_key", self.client.load_wallet, 2,
+                                key_file=self.cluster.directory / "wallet-seed.key")
+        self.assert_raises_code("token_file_invalid", self.package.Client, self.cluster.genesis_file,
+                                token_file=self.cluster.directory / "wallet-seed.key")
+        self.assert_paid_exactly([])
+
+    def test_failure_and_timeout_are_results(self):
+        token_file = issue_token(self.cluster, "python")
+        wallet = self.load_wallet(self.package.Client(self.cluster.genesis_file, token_file=token_file,
+                                                      timeout_seconds=3))
+        with pause_finality(self.cluster):
+            result = wallet.send_payment("a-1", 2, "1")
+        self.assertEqual((result.status, result.outcome), ("unknown", None))
+        self.assertIsInstance(result.error, self.package.LedgerError)
+        wallet = self.load_wallet()
+        self.assertEqual(wallet.send_payment("a-1", 2, "1").status, "applied")
+        with self.freeze_wallet(3):
+            result = wallet.send_payment("a-2", 3, "2")
+        self.assertEqual((result.status, result.outcome.outcome, result.outcome.postings),
+                         ("failed", "recipient_frozen", []))
+        self.assertEqual(wallet.send_payment("a-2", 3, "2", retry_failed=True).attempt, 1)
+        self.assert_paid_exactly([Row("", 2, 100), Row("", 3, 200)])
+
+    def test_stream_follows_concurrent_payments_and_resumes_anywhere(self):
+        rows = make_rows(9000)
+        wallet = self.load_wallet()
+        payments = [self.package.Payment(row.key, row.recipient, format_amount(row.amount)) for row in rows]
+        with ThreadPoolExecutor() as executor:
+            calls = [executor.submit(wallet.send_payments, payments) for _ in range(2)]
+            outcomes = list(itertools.islice(self.client.stream_outcomes(wallet.address), len(rows)))
+        for call in calls:
+            self.assertEqual([result.outcome.payment_id for result in call.result()],
+                             [wallet.derive_payment_id(row.key) for row in rows])
+        self.assertCountEqual([outcome.id for outcome in outcomes], [result.outcome.id for result in calls[0].result()])
+        self.assertEqual(outcomes[-1].balance, wallet.prove_balance().total)
+        self.assert_paid_exactly(rows)
+
+        for index in [0, 4321, len(rows) - 1]:
+            stream = self.client.stream_outcomes(self.sender, cursor=outcomes[index].cursor, follow=False)
+            self.assertEqual(list(stream), outcomes[index + 1:])
+        wallet.send_payment("last", 2, "1")
+        self.assertEqual([outcome.change for outcome in
+                          self.client.stream_outcomes(self.sender, cursor=stream.cursor, follow=False)], [-1])
+        whole_ledger = self.client.stream_outcomes(cursor=outcomes[4321].cursor, follow=False)
+        self.assertEqual([outcome.id for outcome in whole_ledger][:-1], [outcome.id for outcome in outcomes[4322:]])
+        self.assert_raises_code("cursor_invalid", self.client.stream_outcomes, cursor="1-0")
+        self.assert_raises_code("chain_mismatch", self.client.stream_outcomes, cursor="999999.1.0." + 64 * "0")
+
+    def test_stubs_match_the_module_and_reject_a_float(self):
+        native = importlib.import_module("proofledger._native")
+        stub = (self.package_directory / "proofledger/_native.pyi").read_text()
+        for name, value in vars(native).items():
+            for member in [name, *(vars(value) if isinstance(value, type) else [])]:
+                if not name.startswith("_") and not member.startswith("_"):
+                    self.assertRegex(stub, rf"(?m)^\s*(def |class )?{member}[(:]")
+        program = self.get_path("program.py")
+        program.write_text('import proofledger\nproofledger.Client("g").load_wallet(1).send_payment("a", 2, 0.1)\n')
+        result = subprocess.run([sys.executable, "-m", "mypy", "--strict", "--cache-dir", os.devnull,
+                                 "--python-executable", self.get_path("environment/bin/python"), program],
+                                cwd=self.workspace.directory, capture_output=True, text=True)
+        self.assertRegex(result.stdout, 'incompatible type "float".*\nFound 1 error')

@@ -1,0 +1,1 @@
+add_module_tests(stream proofledger_webhook client_test_support)
