@@ -129,6 +129,36 @@ TEST_F(ReplayTest, ReproducesTheStateAtTheRequestedHeight) {
   EXPECT_THAT(balances, testing::ElementsAre(opening - 540, opening + 540, opening, opening, opening));
 }
 
+TEST_F(ReplayTest, ContinuesAfterAStopAndAfterAnErrorOfItsSource) {
+  for (int count = 0; count < 8; ++count) append_keyed_block();
+  Replay replay = resume_replay().value();
+  const auto is_stopping = [&] { return replay.get_header().height >= 2; };
+  ASSERT_EQ(get_error_code(replay.run(source_, {.last_height = 8, .is_stopping = is_stopping})), "ok");
+  EXPECT_EQ(replay.get_header(), source_.headers[2]);
+  replay.save_state();
+
+  ++source_.blocks[5].descriptor.timestamp_ms;
+  ASSERT_EQ(get_error_code(replay.run(source_, {.last_height = 8})), "block_data_mismatch");
+  EXPECT_EQ(replay.get_header(), source_.headers[4]);
+  replay.save_state();
+
+  --source_.blocks[5].descriptor.timestamp_ms;
+  ASSERT_EQ(get_error_code(replay.run(source_, {.last_height = 8})), "ok");
+  EXPECT_EQ(get_error_code(resume_replay().value().run(source_, {.last_height = 8})), "ok");
+}
+
+TEST_F(ReplayTest, OnlyTheShardOfAnInvalidSignatureFails) {
+  for (Height height = 1; height <= 20; ++height) {
+    std::vector transactions{make_transfer(), make_transfer()};
+    if (height == 20) transactions[1].signature.bytes[3] ^= 1;
+    append_block(transactions);
+  }
+  const Hash& chain_id = get_chain().chain_id;
+  EXPECT_EQ(verify_shard_signatures(chain_id, source_, 20, {0, 3}).value(), 12);
+  EXPECT_EQ(verify_shard_signatures(chain_id, source_, 20, {1, 3}).value(), 14);
+  EXPECT_EQ(get_error_code(verify_shard_signatures(chain_id, source_, 20, {2, 3})), "signature_invalid");
+}
+
 TEST_F(ReplayTest, FindsUsedIdsInItsScratchFiles) {
   for (int count = 0; count < 4; ++count) append_keyed_block();
   EXPECT_EQ(run_replay({.id_flush_transaction_count = 1}), "ok");

@@ -1,5 +1,9 @@
-"""An audit with --state-directory continues where the previous one ended."""
+"""An audit with --state-directory continues where the previous one ended, and one with --follow keeps running."""
 
+import re
+import threading
+
+from harness import TIMEOUT_SECONDS
 from membership_case import MembershipTestCase
 
 
@@ -22,3 +26,33 @@ class ResumedAuditTest(MembershipTestCase):
         full_audit = self.cluster.run_command("audit")
         for key in ("transaction_count", "state_root", "supply", "checkpoint", "validator_count"):
             self.assertEqual(previous[key], full_audit[key])
+
+    def test_following_audit_outlasts_an_epoch_and_an_outage(self):
+        self.start_cluster()
+        state_directory = self.get_path("audit-state")
+        follower = self.cluster.start_command("audit", follow=True, state_directory=state_directory)
+        watchdog = threading.Timer(2 * TIMEOUT_SECONDS, follower.process.kill)
+        watchdog.start()
+        self.addCleanup(watchdog.cancel)
+
+        def wait_for_line(pattern, is_accepted=bool):
+            matches = (re.match(pattern, line) for line in follower.process.stderr)
+            self.assertTrue(any(match and is_accepted(match) for match in matches), "the audit has ended")
+
+        wait_for_line("audited")
+        self.add_node("prover")
+        self.cluster.stop()
+        wait_for_line("warning: .*cluster_unreachable")
+        self.cluster.start()
+        full_audit = self.cluster.run_command("audit")
+        wait_for_line(r"audited (\d+)", lambda match: int(match[1]) >= full_audit["finalized_height"])
+        follower.process.terminate()
+        followed = follower.wait_for_json()
+        for key in ("ok", "transaction_count", "state_root", "checkpoint"):
+            self.assertEqual(followed[key], full_audit[key])
+        resumed = self.cluster.run_command("audit", state_directory=state_directory)
+        self.assertGreaterEqual(resumed["resumed_height"], followed["finalized_height"])
+
+        shards = [self.cluster.run_command("audit", signatures_only=True, signature_shard=f"{index}/2")
+                  for index in range(2)]
+        self.assertEqual(sum(shard["checked_transaction_count"] for shard in shards), full_audit["transaction_count"])

@@ -1,12 +1,9 @@
 #include "audit/replay.hpp"
 
-#include <deque>
-#include <future>
 #include <map>
 #include <random>
 
 #include "base/hex.hpp"
-#include "base/parallel.hpp"
 #include "history/snapshot_ids.hpp"
 #include "history/snapshot_state.hpp"
 #include "ids/id_flush.hpp"
@@ -15,36 +12,6 @@ namespace proofledger {
 namespace {
 
 constexpr uint32_t scan_chunk_account_count = 65536;
-/// Blocks in flight beyond one per core, which hide the time that a task waits for its data.
-constexpr unsigned extra_block_count = 8;
-
-Result<BlockPtr> fetch_matching_block(BlockSource& source, const BlockHeader& header,
-                                      std::optional<uint32_t> producer_index) {
-  auto data = source.fetch_block(header.height, producer_index);
-  PROOFLEDGER_RETURN_IF_ERROR(data);
-  const auto ordered = assemble_block(std::move(*data));
-  PROOFLEDGER_RETURN_IF_ERROR(ordered);
-  if ((*ordered)->block->ordering_id != header.ordering_id) {
-    return make_error("block_data_mismatch", "data of block {} does not match its final header", header.height);
-  }
-  return (*ordered)->block;
-}
-
-Result<BlockPtr> prepare_block(const ChainContext& chain, BlockSource& source, const BlockHeader& header,
-                               bool verifies_signatures) {
-  Result<BlockPtr> block = fetch_matching_block(source, header, std::nullopt);
-  // One holder's bad copy does not make the block bad.
-  for (const uint32_t index : source.list_holders()) {
-    if (block || block.error().code == "cluster_unreachable") break;
-    if (auto copy = fetch_matching_block(source, header, index)) block = std::move(copy);
-  }
-  if (!block || !verifies_signatures) return block;
-  const std::vector<uint32_t> invalid_indexes = find_invalid_signatures((*block)->transactions, chain.chain_id);
-  if (invalid_indexes.empty()) return block;
-  return make_error("signature_invalid", "transaction {} of final block {} has an invalid signature",
-                    invalid_indexes.front(), header.height);
-}
-
 /// Of the page cache, and of the buffers after a flush.
 constexpr uint64_t id_memory_size = uint64_t{256} << 20;
 
@@ -164,45 +131,45 @@ size_t Replay::get_validator_count() const {
 }
 
 Status Replay::run(BlockSource& source, const ReplayOptions& options) {
-  // The first blocks.size() headers have their block in preparation.
-  std::deque<BlockHeader> headers;
-  std::deque<std::future<Result<BlockPtr>>> blocks;
-  const size_t window_size = get_core_count() + extra_block_count;
-  while (get_header().height < options.last_height) {
-    while (blocks.size() < std::min<uint64_t>(window_size, options.last_height - get_header().height)) {
-      if (blocks.size() == headers.size()) {
-        const auto fetched = source.fetch_final_headers(get_header().height + headers.size() + 1);
-        PROOFLEDGER_RETURN_IF_ERROR(fetched);
-        headers.insert(headers.end(), fetched->begin(), fetched->end());
-      }
-      const BlockHeader& header = headers[blocks.size()];
-      blocks.push_back(std::async(std::launch::async, prepare_block, std::cref(*chain_), std::ref(source), header,
-                                  options.verifies_signatures && options.signature_shard.contains(header.height)));
+  BlockStream stream(
+      chain_->chain_id, source,
+      {.first_height = get_header().height + 1,
+       .last_height = options.last_height,
+       .signature_shard = options.verifies_signatures ? std::optional(options.signature_shard) : std::nullopt});
+  std::optional<RunningCommit> commit;
+  while (true) {
+    const auto next = options.is_stopping && options.is_stopping() ? std::nullopt : stream.take_block();
+    const bool has_block = next && *next;
+    const auto executed = has_block ? execute_block(**next, commit ? commit->certified_header : get_header()) : nullptr;
+    if (commit) PROOFLEDGER_RETURN_IF_ERROR(finish_commit(*commit, options));
+    if (!has_block) {
+      committer_->finalize(get_header().height);
+      return next.map([](const auto&) {});
     }
-    Result<BlockPtr> block = blocks.front().get();
-    PROOFLEDGER_RETURN_IF_ERROR(block);
-    PROOFLEDGER_RETURN_IF_ERROR(apply_block(std::move(*block), headers.front()));
-    if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(get_header()));
-    if (progress_.transaction_count - flushed_transaction_count_ >= options.id_flush_transaction_count) {
-      flush_ids();
-    }
-    blocks.pop_front();
-    headers.pop_front();
+    PROOFLEDGER_RETURN_IF_ERROR(executed);
+    // As in a producer, the committer finalizes a block after the executor.
+    const auto commit_block = [this, block = *executed, height = (*next)->header.height] {
+      committer_->finalize(height - 1);
+      committer_->append_block(block);
+      return committer_->commit_block(height)->header;
+    };
+    commit = RunningCommit{(*next)->header, *executed, std::async(std::launch::async, commit_block)};
   }
-  return {};
 }
 
-Status Replay::apply_block(BlockPtr block, const BlockHeader& certified_header) {
-  const Height height = certified_header.height;
-  if (block->descriptor.height != get_header().height + 1 ||
-      block->descriptor.parent_ordering_id != get_header().ordering_id) {
-    return make_error("header_mismatch", "final block {} is not the child of final block {}", height,
-                      get_header().height);
+Result<ExecutedBlockPtr> Replay::execute_block(const CertifiedBlock& certified, const BlockHeader& parent) {
+  const BlockDescriptor& descriptor = certified.block->descriptor;
+  if (descriptor.height != parent.height + 1 || descriptor.parent_ordering_id != parent.ordering_id) {
+    return make_error("header_mismatch", "final block {} is not the child of final block {}", certified.header.height,
+                      parent.height);
   }
-  progress_.transaction_count += block->transactions.size();
-  const ExecutedBlockPtr executed = executor_->replay_block(std::move(block), certified_header.next_membership_hash);
-  committer_->append_block(executed);
-  const BlockHeader replayed_header = committer_->commit_block(height)->header;
+  return executor_->replay_block(certified.block, certified.header.next_membership_hash);
+}
+
+Status Replay::finish_commit(RunningCommit& commit, const ReplayOptions& options) {
+  const BlockHeader& certified_header = commit.certified_header;
+  const Height height = certified_header.height;
+  const BlockHeader replayed_header = commit.replayed_header.get();
   if (replayed_header != certified_header) {
     return make_error("header_mismatch",
                       "the replay of block {} yields header {} with state root {}, but header {} with state root {} "
@@ -211,12 +178,17 @@ Status Replay::apply_block(BlockPtr block, const BlockHeader& certified_header) 
                       format_hex(hash_header(certified_header)), format_hex(certified_header.state_root));
   }
   executor_->finalize(height);
-  committer_->finalize(height);
+  progress_.transaction_count += commit.executed->block->transactions.size();
   progress_.header = replayed_header;
-  if (executed->change_index) {
+  if (commit.executed->change_index) {
     progress_.checkpoints.push_back({replayed_header.epoch + 1, hash_header(replayed_header)});
-    progress_.membership = executed->next_membership->membership;
+    progress_.membership = commit.executed->next_membership->membership;
     progress_.base_header = replayed_header;
+  }
+  if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(replayed_header));
+  if (progress_.transaction_count - flushed_transaction_count_ >= options.id_flush_transaction_count) {
+    committer_->finalize(height);
+    flush_ids();
   }
   return {};
 }
@@ -239,7 +211,10 @@ Status Replay::verify_supply() {
     supplies[currency.code] = currency.supply;
     totals[currency.code] = 0;
   }
-  scan_accounts([&](AccountId, const Account& account) { totals[account.currency] += account.balance; });
+  for (AccountId account_id = 0; account_id < get_account_count(); ++account_id) {
+    if (const auto code = executor_->find_currency(account_id))
+      totals[*code] += executor_->get_executed_balance(account_id);
+  }
   for (const auto& [code, total] : totals) {
     if (total != supplies[code]) {
       return make_error("supply_mismatch", "the {} balances at height {} sum to {}, but the supply is {}",

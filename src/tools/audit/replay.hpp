@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "audit/audit_state.hpp"
-#include "audit/block_source.hpp"
+#include "audit/block_stream.hpp"
 #include "ledger/committer.hpp"
 
 namespace proofledger {
@@ -19,6 +19,8 @@ struct ReplayOptions {
   /// After each this many transactions, buffered ids move to the scratch directory, or the state is saved. Tests lower
   /// it.
   uint64_t id_flush_transaction_count = 8'000'000;
+  /// Optional. Once it returns true, the replay ends early without an error.
+  std::function<bool()> is_stopping;
 };
 
 /// Rebuilds the final state of a chain from its genesis accounts, trusting nothing but the genesis.
@@ -42,7 +44,7 @@ class Replay {
   /// height is `finalized_height`.
   Status verify_header_is_final(BlockSource& source, Height finalized_height) const;
   /// Executes the final blocks up to options.last_height, and fails unless each yields exactly its certified header.
-  /// Blocks are fetched and their signatures verified on all cores, ahead of the execution.
+  /// Each block is hashed while the next one executes. After an error of `source`, the replay can run again.
   Status run(BlockSource& source, const ReplayOptions& options);
 
   /// Passes the replayed accounts to `visit` by ascending id.
@@ -65,6 +67,12 @@ class Replay {
   uint32_t get_account_count() const { return executor_->get_account_count(); }
 
  private:
+  struct RunningCommit {
+    BlockHeader certified_header;
+    ExecutedBlockPtr executed;
+    std::future<BlockHeader> replayed_header;
+  };
+
   Replay(const ChainContext& chain, ReplayProgress progress)
       : chain_(&chain), progress_(std::move(progress)), flushed_transaction_count_(progress_.transaction_count) {}
 
@@ -72,7 +80,8 @@ class Replay {
   Status load_state(FileSystem& file_system, const std::filesystem::path& path,
                     const std::filesystem::path& page_directory, const ErrorCode& mismatch_code);
   void flush_ids();
-  Status apply_block(BlockPtr block, const BlockHeader& certified_header);
+  Result<ExecutedBlockPtr> execute_block(const CertifiedBlock& certified, const BlockHeader& parent);
+  Status finish_commit(RunningCommit& commit, const ReplayOptions& options);
 
   const ChainContext* chain_;
   std::shared_ptr<IdStore> id_store_;

@@ -1,209 +1,128 @@
+#include <atomic>
+#include <csignal>
 #include <iostream>
-#include <random>
 #include <thread>
 
 #include "audit/directory_replay.hpp"
-#include "audit/validator_reports.hpp"
 #include "base/hex.hpp"
+#include "cli/audit_round.hpp"
 #include "cli/commands.hpp"
-#include "cli/connection_options.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/shard_option.hpp"
 #include "cli/stale_option.hpp"
 #include "cli/url_options.hpp"
-#include "deployment/cluster.hpp"
 #include "files/data_directory_lock.hpp"
-#include "files/directory_lock.hpp"
 #include "net/host.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr Duration progress_interval = 2s;
-/// A node can enter an epoch before any holder has released the last block of the previous one.
-constexpr Duration epoch_timeout = 10s;
-constexpr Duration epoch_poll_interval = 200ms;
 constexpr size_t output_chunk_size = size_t{1} << 20;
 
-struct AuditOptions {
-  ConnectionOptions connection;
-  std::filesystem::path genesis_accounts_file;
-  std::vector<std::string> validator_urls;
-  /// Those of the cluster, unless validator_urls was given.
-  std::vector<std::string> holder_urls;
-  uint32_t validator_sample_size = 256;
-  bool skips_validators = false;
-  Shard signature_shard;
-  /// Unlike /tmp, it is not in memory on usual systems.
-  std::string scratch_directory = "/var/tmp";
-  /// Empty if the audit starts at the genesis and saves nothing.
-  std::string state_directory;
-  /// Of a stopped node. Empty if the export reads from the running chain.
-  std::string data_directory;
-};
+constexpr Duration follow_interval = 5s;
+constexpr Duration follow_save_interval = 10min;
+constexpr Duration stop_poll_interval = 50ms;
+/// They say nothing about the chain, so a following audit tries again.
+constexpr std::array<std::string_view, 9> transient_error_codes{
+    "answer_unconfirmed", "cluster_unreachable", "not_found",   "not_ready",           "overloaded",
+    "query_timeout",      "quota_exceeded",      "unavailable", "validators_unchecked"};
 
-struct ReplayedChain {
-  std::shared_ptr<const ChainContext> chain;
-  Replay replay;
-  size_t queried_validator_count = 0;
-  size_t checked_validator_count = 0;
-  Height resumed_height = 0;
-};
+std::atomic<bool> has_stop_signal = false;
 
-/// Fills in the options that were not given from the cluster directory.
-Result<AuditOptions> complete_options(AuditOptions options) {
-  const auto explicit_urls = prepare_node_urls(options.connection, "--validator-urls", options.validator_urls);
-  PROOFLEDGER_RETURN_IF_ERROR(explicit_urls);
-  options.validator_urls = *explicit_urls;
-  if (options.connection.cluster_directory.empty()) {
-    if (!options.genesis_accounts_file.empty()) return options;
-    return make_error(usage_error_code, "either --cluster or --genesis-accounts is required");
-  }
-  const auto cluster = load_cluster(options.connection.cluster_directory);
-  PROOFLEDGER_RETURN_IF_ERROR(cluster);
-  if (options.genesis_accounts_file.empty()) {
-    options.genesis_accounts_file = cluster->layout.get_genesis_accounts_file();
-    const DirectoryLock lock(cluster->layout.root);
-    PROOFLEDGER_RETURN_IF_ERROR(restore_genesis_accounts(*cluster, print_progress));
-  }
-  if (!options.validator_urls.empty() || options.skips_validators) return options;
-  options.holder_urls = cluster->list_reachable_urls(NodeRole::producer);
-  // A prover has no headers, but may be the only node with a later epoch.
-  std::ranges::move(cluster->list_reachable_urls(NodeRole::prover), std::back_inserter(options.holder_urls));
-  options.validator_urls = cluster->list_reachable_urls(NodeRole::validator);
-  if (std::vector<std::string>& urls = options.validator_urls; urls.size() > options.validator_sample_size) {
-    print_progress(fmt::format("checking a random sample of {} of {} validators; see --validator-sample",
-                               options.validator_sample_size, urls.size()));
-    std::ranges::shuffle(urls, std::mt19937_64(get_native_random_source().draw_uint64()));
-    urls.resize(options.validator_sample_size);
-  }
-  return options;
+std::string format_shard(const Shard& shard) {
+  return fmt::format("{}/{}", shard.index, shard.count);
 }
 
-/// Returns a final height at or above that of every receipt so far. Unlike a status, a proof needs a read quorum.
-Result<Height> fetch_current_height(const std::shared_ptr<const ChainContext>& chain, const ClientOptions& options) {
-  const auto client = Client::create(chain, options);
-  PROOFLEDGER_RETURN_IF_ERROR(client);
-  return (options.settings.allows_stale_reads ? (*client)->prove_highest_registry() : (*client)->prove_registry())
-      .map([](const RegistryAnswer& answer) { return answer.finality.headers.front().height; });
+CommandOutput describe_audit(const AuditRound& round, const Replay& replay, Height resumed_height) {
+  boost::json::object supply;
+  for (const Currency& currency : replay.get_registry().currencies) {
+    supply[std::string_view(currency.code.data(), currency.code.size())] = std::to_string(currency.supply);
+  }
+  return {.json = {{"ok", true},
+                   {"finalized_height", replay.get_header().height},
+                   {"resumed_height", resumed_height},
+                   {"state_root", format_hex(replay.get_header().state_root)},
+                   {"transaction_count", replay.get_transaction_count()},
+                   {"account_count", replay.get_account_count()},
+                   {"supply", supply},
+                   {"signature_shard", format_shard(round.options.signature_shard)},
+                   {"checkpoint", format_pinned_checkpoint(replay.get_checkpoint())},
+                   {"validator_count", replay.get_validator_count()},
+                   {"queried_validator_count", round.options.validator_urls.size()},
+                   {"checked_validator_count", round.reports.checked_count}}};
 }
 
-Result<Replay> create_replay(const ChainContext& chain, const AuditOptions& options) {
-  FileSystem& file_system = get_native_file_system();
-  if (options.state_directory.empty()) {
-    return Replay::create(chain, file_system, options.genesis_accounts_file, options.scratch_directory);
+/// Audits in rounds until SIGINT or SIGTERM, and describes the last complete one.
+Result<CommandOutput> follow_chain(const AuditOptions& options, Result<AuditRound> round, Replay& replay) {
+  using std::chrono::steady_clock;
+  // A second signal ends the process at once.
+  struct sigaction action{};
+  action.sa_handler = [](int) { has_stop_signal = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
+
+  const Height resumed_height = replay.get_header().height;
+  std::optional<CommandOutput> output;
+  auto save_time = steady_clock::now();
+  bool was_reverted = false;
+  for (;; round = plan_audit_round(options, true)) {
+    const Status status = round.and_then([&](const AuditRound& planned) {
+      return replay_audit_round(planned, replay, [] { return has_stop_signal.load(); });
+    });
+    const std::string code = status ? std::string() : status.error().code.get_name();
+    // The only holder that had finalized the audited block may just have failed.
+    const bool is_first_revert = !std::exchange(was_reverted, code == "audited_block_reverted") && was_reverted;
+    if (status) {
+      output = describe_audit(*round, replay, resumed_height);
+      if (steady_clock::now() >= save_time) {
+        replay.save_state();
+        save_time = steady_clock::now() + follow_save_interval;
+      }
+      print_progress(fmt::format("audited {} blocks, {} transactions", replay.get_header().height,
+                                 replay.get_transaction_count()));
+    } else if (is_first_revert || std::ranges::count(transient_error_codes, code) != 0) {
+      print_progress(fmt::format("warning: {} ({}); trying again", status.error().message, code));
+    } else if (code != "cancelled") {
+      return tl::unexpected(status.error());
+    }
+    for (Duration time{}; time < follow_interval && !has_stop_signal; time += stop_poll_interval)
+      std::this_thread::sleep_for(stop_poll_interval);
+    if (!has_stop_signal) continue;
+    replay.save_state();
+    if (output && !was_reverted) return *output;
+    return tl::unexpected(status.error());
   }
-  return AuditState::open(file_system, options.state_directory, chain, options.signature_shard)
-      .and_then([&](AuditState state) {
-        return Replay::resume(chain, file_system, options.genesis_accounts_file, std::move(state));
-      });
 }
 
-/// Compares the validators' headers up to the replayed one, which the replay does not reproduce.
-Status compare_earlier_headers(const ValidatorReports& reports, const Replay& replay, BlockSource& source) {
-  for (auto report = reports.headers.upper_bound(0);
-       report != reports.headers.end() && report->first < replay.get_header().height;
-       report = reports.headers.upper_bound(report->first)) {
-    const auto headers = source.fetch_final_headers(report->first);
-    PROOFLEDGER_RETURN_IF_ERROR(headers);
-    PROOFLEDGER_RETURN_IF_ERROR(reports.compare_header(headers->front()));
-  }
-  return reports.compare_header(replay.get_header());
-}
-
-/// Replays every block that a holder or validator reports as final now, and compares the validators' headers. Only an
-/// audit verifies signatures and needs a validator.
-Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_audit) {
-  const auto options = complete_options(given_options);
-  PROOFLEDGER_RETURN_IF_ERROR(options);
-  const ClientOptions endpoints = load_endpoint_options(options->connection);
-  const auto chain = load_client_chain(options->connection);
-  PROOFLEDGER_RETURN_IF_ERROR(chain);
-  auto client_options = load_client_options(options->connection);
-  PROOFLEDGER_RETURN_IF_ERROR(client_options);
-  // The replay needs the certificates of all epochs. Reaching the checkpoint confirms every header before it.
-  const std::optional<PinnedCheckpoint> checkpoint = std::exchange(client_options->settings.checkpoint, std::nullopt);
-  // A stale export ends at a state that a holder proves. The validators may be ahead of every reachable block.
-  const bool is_stale = options->connection.allows_stale_reads;
-  const auto holder_height = is_stale ? 0 : fetch_finalized_height(*chain, endpoints);
-  PROOFLEDGER_RETURN_IF_ERROR(holder_height);
-  std::vector<std::string> urls = options->validator_urls;
-  urls.insert(urls.end(), options->holder_urls.begin(), options->holder_urls.end());
-  const ValidatorReports reports = is_stale ? ValidatorReports() : fetch_validator_reports((*chain)->chain_id, urls);
-  if (is_audit && !options->skips_validators && reports.checked_count == 0) {
-    return make_error("validators_unchecked",
-                      "none of {} URLs is a ready validator of this chain, so their agreement cannot be checked; give "
-                      "--validator-urls, or --skip-validators to audit only the blocks",
-                      options->validator_urls.size());
-  }
-  Height last_height = std::max(*holder_height, reports.get_highest_height());
-  if (!is_audit) {
-    const Result<Height> current_height = fetch_current_height(*chain, *client_options);
-    PROOFLEDGER_RETURN_IF_ERROR(current_height);
-    last_height = std::max(last_height, *current_height);
-  }
-
-  auto replay = create_replay(**chain, *options);
-  PROOFLEDGER_RETURN_IF_ERROR(replay);
-  const Height resumed_height = replay->get_header().height;
-  const auto source = connect_block_source(*chain, *client_options);
+Result<CommandOutput> run_signature_audit(AuditOptions options) {
+  options.skips_validators = true;
+  const auto round = plan_audit_round(options, true);
+  PROOFLEDGER_RETURN_IF_ERROR(round);
+  const auto source = connect_block_source(round->chain, round->client_options);
   PROOFLEDGER_RETURN_IF_ERROR(source);
-  PROOFLEDGER_RETURN_IF_ERROR(replay->verify_header_is_final(**source, last_height));
-  PROOFLEDGER_RETURN_IF_ERROR(compare_earlier_headers(reports, *replay, **source));
-  auto report_time = std::chrono::steady_clock::now() + progress_interval;
-  const auto on_header = [&](const BlockHeader& header) {
-    if (const auto time = std::chrono::steady_clock::now(); time >= report_time) {
-      print_progress(fmt::format("replayed {} of {} blocks, {} transactions", header.height, last_height,
-                                 replay->get_transaction_count()));
-      report_time = time + progress_interval;
-    }
-    return reports.compare_header(header);
-  };
-  PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
-  const auto epoch_deadline = std::chrono::steady_clock::now() + epoch_timeout;
-  while (replay->get_checkpoint().epoch < reports.highest_epoch) {
-    if (std::chrono::steady_clock::now() >= epoch_deadline) {
-      return make_error("validator_disagrees",
-                        "the node at {} has stored epoch {}, but the {} final blocks lead to epoch {}",
-                        reports.highest_epoch_url, reports.highest_epoch, last_height, replay->get_checkpoint().epoch);
-    }
-    std::this_thread::sleep_for(epoch_poll_interval);
-    last_height = std::max(last_height, fetch_finalized_height(*chain, endpoints).value_or(0));
-    PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
-  }
-  if (checkpoint && !replay->has_passed(*checkpoint)) {
-    return make_error("checkpoint_mismatch", "the {} final blocks do not lead to the checkpoint {}", last_height,
-                      format_pinned_checkpoint(*checkpoint));
-  }
-  PROOFLEDGER_RETURN_IF_ERROR(replay->verify_supply());
-  replay->save_state();
-  return ReplayedChain{*chain, std::move(*replay), options->validator_urls.size(), reports.checked_count,
-                       resumed_height};
+  const auto count =
+      verify_shard_signatures(round->chain->chain_id, **source, round->last_height, options.signature_shard);
+  PROOFLEDGER_RETURN_IF_ERROR(count);
+  return CommandOutput{.json = {{"ok", true},
+                                {"signatures_only", true},
+                                {"finalized_height", round->last_height},
+                                {"signature_shard", format_shard(options.signature_shard)},
+                                {"checked_transaction_count", *count}}};
 }
 
 Result<CommandOutput> run_audit(const AuditOptions& options) {
+  if (options.checks_only_signatures) return run_signature_audit(options);
   const auto lock = options.state_directory.empty() ? nullptr : DataDirectoryLock::acquire(options.state_directory);
   PROOFLEDGER_RETURN_IF_ERROR(lock);
-  return replay_chain(options, true).map([&](const ReplayedChain& replayed) {
-    const Replay& replay = replayed.replay;
-    boost::json::object supply;
-    for (const Currency& currency : replay.get_registry().currencies) {
-      supply[std::string_view(currency.code.data(), currency.code.size())] = std::to_string(currency.supply);
-    }
-    return CommandOutput{.json = {{"ok", true},
-                                  {"finalized_height", replay.get_header().height},
-                                  {"resumed_height", replayed.resumed_height},
-                                  {"state_root", format_hex(replay.get_header().state_root)},
-                                  {"transaction_count", replay.get_transaction_count()},
-                                  {"account_count", replay.get_account_count()},
-                                  {"supply", supply},
-                                  {"signature_shard",
-                                   fmt::format("{}/{}", options.signature_shard.index, options.signature_shard.count)},
-                                  {"checkpoint", format_pinned_checkpoint(replay.get_checkpoint())},
-                                  {"validator_count", replay.get_validator_count()},
-                                  {"queried_validator_count", replayed.queried_validator_count},
-                                  {"checked_validator_count", replayed.checked_validator_count}}};
-  });
+  const auto round = plan_audit_round(options, true);
+  PROOFLEDGER_RETURN_IF_ERROR(round);
+  auto replay = create_replay(*round->chain, round->options);
+  PROOFLEDGER_RETURN_IF_ERROR(replay);
+  if (options.follows_chain) return follow_chain(options, round, *replay);
+  const Height resumed_height = replay->get_header().height;
+  PROOFLEDGER_RETURN_IF_ERROR(replay_audit_round(*round, *replay));
+  replay->save_state();
+  return describe_audit(*round, *replay, resumed_height);
 }
 
 void print_balances(Replay& replay) {
@@ -239,7 +158,7 @@ Result<CommandOutput> run_directory_export(const AuditOptions& options, bool pri
   const auto lock = DataDirectoryLock::acquire(options.data_directory);
   PROOFLEDGER_RETURN_IF_ERROR(lock);
   const auto find_genesis_accounts = [&] {
-    return complete_options(options).map(&AuditOptions::genesis_accounts_file);
+    return complete_audit_options(options).map(&AuditOptions::genesis_accounts_file);
   };
   DirectoryReplay directory(
       get_native_file_system(),
@@ -270,9 +189,12 @@ Result<CommandOutput> run_directory_export(const AuditOptions& options, bool pri
 
 Result<CommandOutput> run_export_balances(const AuditOptions& options, bool prints_json) {
   if (!options.data_directory.empty()) return run_directory_export(options, prints_json);
-  auto replayed = replay_chain(options, false);
-  PROOFLEDGER_RETURN_IF_ERROR(replayed);
-  return export_balances(replayed->replay, options.connection.allows_stale_reads, prints_json);
+  const auto round = plan_audit_round(options, false);
+  PROOFLEDGER_RETURN_IF_ERROR(round);
+  auto replay = create_replay(*round->chain, round->options);
+  PROOFLEDGER_RETURN_IF_ERROR(replay);
+  PROOFLEDGER_RETURN_IF_ERROR(replay_audit_round(*round, *replay));
+  return export_balances(*replay, options.connection.allows_stale_reads, prints_json);
 }
 
 void add_replay_options(CLI::App& command, AuditOptions& options) {
@@ -311,6 +233,12 @@ void add_audit_commands(CommandLine& command_line) {
       ->type_name("DIR");
   add_shard_option(audit, "--signature-shard", options->signature_shard,
                    "Check signatures only at the heights I modulo N");
+  audit.add_flag("--follow", options->follows_chain, "Audit the new blocks every 5 s, until SIGINT or SIGTERM");
+  audit
+      .add_flag("--signatures-only", options->checks_only_signatures,
+                "Fetch only the shard's blocks, and replay nothing; another audit must do that")
+      ->needs("--signature-shard")
+      ->excludes("--follow", "--state-directory", "--checkpoint", "--validator-urls");
 
   CLI::App& balances = command_line.add_command(
       command_line.add_group("export", "Print verified final state"), "balances",
