@@ -132,7 +132,7 @@ TEST_F(ReplayTest, ReproducesTheStateAtTheRequestedHeight) {
 TEST_F(ReplayTest, ContinuesAfterAStopAndAfterAnErrorOfItsSource) {
   for (int count = 0; count < 8; ++count) append_keyed_block();
   Replay replay = resume_replay().value();
-  const auto is_stopping = [&] { return replay.get_header().height >= 2; };
+  const auto is_stopping = [&] { return replay.get_header().height >= 3; };
   ASSERT_EQ(get_error_code(replay.run(source_, {.last_height = 8, .is_stopping = is_stopping})), "ok");
   EXPECT_EQ(replay.get_header(), source_.headers[2]);
   replay.save_state();

@@ -136,40 +136,28 @@ Status Replay::run(BlockSource& source, const ReplayOptions& options) {
       {.first_height = get_header().height + 1,
        .last_height = options.last_height,
        .signature_shard = options.verifies_signatures ? std::optional(options.signature_shard) : std::nullopt});
-  std::optional<RunningCommit> commit;
-  while (true) {
-    const auto next = options.is_stopping && options.is_stopping() ? std::nullopt : stream.take_block();
-    const bool has_block = next && *next;
-    const auto executed = has_block ? execute_block(**next, commit ? commit->certified_header : get_header()) : nullptr;
-    if (commit) PROOFLEDGER_RETURN_IF_ERROR(finish_commit(*commit, options));
-    if (!has_block) {
-      committer_->finalize(get_header().height);
-      return next.map([](const auto&) {});
-    }
-    PROOFLEDGER_RETURN_IF_ERROR(executed);
-    // As in a producer, the committer finalizes a block after the executor.
-    const auto commit_block = [this, block = *executed, height = (*next)->header.height] {
-      committer_->finalize(height - 1);
-      committer_->append_block(block);
-      return committer_->commit_block(height)->header;
-    };
-    commit = RunningCommit{(*next)->header, *executed, std::async(std::launch::async, commit_block)};
+  while (!options.is_stopping || !options.is_stopping()) {
+    const auto next = stream.take_block();
+    PROOFLEDGER_RETURN_IF_ERROR(next);
+    if (!*next) break;
+    PROOFLEDGER_RETURN_IF_ERROR(apply_block((*next)->block, (*next)->header));
+    if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(get_header()));
+    if (progress_.transaction_count - flushed_transaction_count_ >= options.id_flush_transaction_count) flush_ids();
   }
+  return {};
 }
 
-Result<ExecutedBlockPtr> Replay::execute_block(const CertifiedBlock& certified, const BlockHeader& parent) {
-  const BlockDescriptor& descriptor = certified.block->descriptor;
-  if (descriptor.height != parent.height + 1 || descriptor.parent_ordering_id != parent.ordering_id) {
-    return make_error("header_mismatch", "final block {} is not the child of final block {}", certified.header.height,
-                      parent.height);
-  }
-  return executor_->replay_block(certified.block, certified.header.next_membership_hash);
-}
-
-Status Replay::finish_commit(RunningCommit& commit, const ReplayOptions& options) {
-  const BlockHeader& certified_header = commit.certified_header;
+Status Replay::apply_block(BlockPtr block, const BlockHeader& certified_header) {
   const Height height = certified_header.height;
-  const BlockHeader replayed_header = commit.replayed_header.get();
+  if (block->descriptor.height != get_header().height + 1 ||
+      block->descriptor.parent_ordering_id != get_header().ordering_id) {
+    return make_error("header_mismatch", "final block {} is not the child of final block {}", height,
+                      get_header().height);
+  }
+  progress_.transaction_count += block->transactions.size();
+  const ExecutedBlockPtr executed = executor_->replay_block(std::move(block), certified_header.next_membership_hash);
+  committer_->append_block(executed);
+  const BlockHeader replayed_header = committer_->commit_block(height)->header;
   if (replayed_header != certified_header) {
     return make_error("header_mismatch",
                       "the replay of block {} yields header {} with state root {}, but header {} with state root {} "
@@ -178,17 +166,12 @@ Status Replay::finish_commit(RunningCommit& commit, const ReplayOptions& options
                       format_hex(hash_header(certified_header)), format_hex(certified_header.state_root));
   }
   executor_->finalize(height);
-  progress_.transaction_count += commit.executed->block->transactions.size();
+  committer_->finalize(height);
   progress_.header = replayed_header;
-  if (commit.executed->change_index) {
+  if (executed->change_index) {
     progress_.checkpoints.push_back({replayed_header.epoch + 1, hash_header(replayed_header)});
-    progress_.membership = commit.executed->next_membership->membership;
+    progress_.membership = executed->next_membership->membership;
     progress_.base_header = replayed_header;
-  }
-  if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(replayed_header));
-  if (progress_.transaction_count - flushed_transaction_count_ >= options.id_flush_transaction_count) {
-    committer_->finalize(height);
-    flush_ids();
   }
   return {};
 }

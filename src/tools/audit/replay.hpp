@@ -44,7 +44,7 @@ class Replay {
   /// height is `finalized_height`.
   Status verify_header_is_final(BlockSource& source, Height finalized_height) const;
   /// Executes the final blocks up to options.last_height, and fails unless each yields exactly its certified header.
-  /// Each block is hashed while the next one executes. After an error of `source`, the replay can run again.
+  /// After an error of `source`, the replay can run again.
   Status run(BlockSource& source, const ReplayOptions& options);
 
   /// Passes the replayed accounts to `visit` by ascending id.
@@ -67,12 +67,6 @@ class Replay {
   uint32_t get_account_count() const { return executor_->get_account_count(); }
 
  private:
-  struct RunningCommit {
-    BlockHeader certified_header;
-    ExecutedBlockPtr executed;
-    std::future<BlockHeader> replayed_header;
-  };
-
   Replay(const ChainContext& chain, ReplayProgress progress)
       : chain_(&chain), progress_(std::move(progress)), flushed_transaction_count_(progress_.transaction_count) {}
 
@@ -80,8 +74,7 @@ class Replay {
   Status load_state(FileSystem& file_system, const std::filesystem::path& path,
                     const std::filesystem::path& page_directory, const ErrorCode& mismatch_code);
   void flush_ids();
-  Result<ExecutedBlockPtr> execute_block(const CertifiedBlock& certified, const BlockHeader& parent);
-  Status finish_commit(RunningCommit& commit, const ReplayOptions& options);
+  Status apply_block(BlockPtr block, const BlockHeader& certified_header);
 
   const ChainContext* chain_;
   std::shared_ptr<IdStore> id_store_;
