@@ -109,7 +109,8 @@ class UpgradeCheck(ClusterTestCase):
     def save_receipts(self):
         self.old_height = self.fetch_status()["finalized_height"]
         self.old_entries = read_stream(self.archive_url, self.old_height)
-        for outcome, _, _ in self.old_entries[::len(self.old_entries) // 40]:
+        cancellation = next(entry for entry in self.old_entries if entry[0]["sender"] == 113)
+        for outcome, _, _ in [cancellation, *self.old_entries[::len(self.old_entries) // 40]]:
             sender, nonce = outcome["sender"], outcome["nonce"]
             path = self.get_path(f"receipt-{sender}-{nonce}.json")
             self.cluster.run_command("wallet", "status", wallet=sender, nonce=nonce, receipt=path)
@@ -159,9 +160,11 @@ class UpgradeCheck(ClusterTestCase):
         subprocess.run(["node", "--input-type=module", "--eval", STREAM_VERIFIER, self.cluster.genesis_file,
                         self.archive_url, str(len(self.old_entries))], check=True)
         for path, outcome in self.receipts.items():
-            self.assertEqual(self.cluster.verify_receipt(path)["outcome"], outcome["outcome"])
+            # The stream has the outcome of a cancellation, and the commands that of the nonce which it cancels.
+            expected = "cancelled" if outcome["operation"]["kind"] == "cancel_nonces" else outcome["outcome"]
+            self.assertEqual(self.cluster.verify_receipt(path)["outcome"], expected)
             status = self.cluster.run_command("wallet", "status", wallet=outcome["sender"], nonce=outcome["nonce"])
-            self.assertEqual((status["height"], status["outcome"]), (outcome["height"], outcome["outcome"]))
+            self.assertEqual((status["height"], status["outcome"]), (outcome["height"], expected))
 
     def check_nonces(self):
         used_nonces = [(outcome["sender"], outcome["nonce"]) for outcome, _, _ in self.old_entries]

@@ -84,6 +84,9 @@ class MinioServer:
             arguments += ["--data-binary", "@-", "--header", "Content-Type: application/octet-stream"]
         return subprocess.run(arguments, input=body, capture_output=True, timeout=TIMEOUT_SECONDS)
 
+    def has_bucket(self):
+        return self._run_curl("GET", "?list-type=2&max-keys=1").returncode == 0
+
     def send_request(self, method, target, body=None):
         result = self._run_curl(method, target, body)
         assert result.returncode == 0, (method, target, result.returncode, result.stdout)

@@ -49,8 +49,8 @@ export function checkSinglePayment(observations: Observations, verdict: Verdict)
 export function checkModes(observations: Observations, verdict: Verdict): void {
   const rules = new SkipRules(observations);
   const outcomes = observations.listDistinctOutcomes();
-  // An abandoned branch has no sweep, so an `enable_ids` without a known receipt may have applied.
-  const isSwept = observations.exchanges.some((exchange) => exchange.is_sweep);
+  // Without a sweep, an `enable_ids` that has no known receipt may have applied.
+  const { isSwept } = observations;
   const possiblyEnabledIds = [...observations.transactions.values()].flatMap(({ transaction }) =>
     !isSwept && transaction.operation.kind === "enable_ids" && !observations.findOutcome(transaction)
       ? [transaction.sender]
@@ -123,7 +123,10 @@ export function checkKeyAnswers(observations: Observations, verdict: Verdict): v
     expectEqual(formatStatus(outcome && response), formatStatus(last), `the status at height ${height}`);
     if (response.state === "failed" || (request.type === "payment" && request.proof))
       expectEqual(proof !== undefined, true, "the presence of id_proof");
-    if (proof)
+    // Without a sweep, the receipt of the proven attempt may be unknown, as when only a lying node gave it.
+    const isKnownAttempt = ({ attempt }: IdStatus) =>
+      attemptsById.get(formatId(answer))?.some((used) => used.attempt === attempt);
+    if (proof && (observations.isSwept || isKnownAttempt(proof.status)))
       expectEqual(
         formatStatus(proof.status),
         formatStatus(findLastAttempt(proof.height)),

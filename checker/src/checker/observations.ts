@@ -96,6 +96,8 @@ export interface HeightClaim {
 export class Observations {
   readonly evidenceVerdict = new Verdict();
   readonly epochs: Epochs;
+  /** False for an abandoned branch, some of whose receipts are therefore unknown. */
+  readonly isSwept: boolean;
   /** Answered requests to honest nodes, by end time. Each row of a batch is one. */
   readonly exchanges: Exchange[] = [];
   readonly transactions = new Map<Hex, SignedTransaction>();
@@ -142,6 +144,7 @@ export class Observations {
     const answered = this.selectEvents("exchange")
       .filter((exchange) => exchange.status !== 0 && isHonest(exchange))
       .sort((a, b) => a.end_ms - b.end_ms);
+    this.isSwept = answered.some((exchange) => exchange.is_sweep);
     this.epochs = new Epochs(chain);
     // In epoch order, because the first answer with a hand-over may be a faulty node's, which is ignored.
     const getFirstEpoch = ({ request }: Exchange) => (request.type === "handovers" ? request.first_epoch : 0);

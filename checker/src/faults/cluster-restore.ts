@@ -81,7 +81,7 @@ export class ClusterRestorer {
     const backupStartMs = getTimeMs();
     if (isStoreRestore(action)) this.shippedHeight = await waitForShipping(controller, this.context.timeoutMs);
     else await this.backUpNodes();
-    const warningOptions = [`--accept=recipient_uncertain${this.liars.length > 0 ? ",blocks_conflict" : ""}`];
+    const warningOptions = this.listJustifiedWarnings().map((code) => `--accept=${code}`);
     // A second restore must also cover the placeholders of the first, and the wallets that were opened after them.
     for (const factor of action === "restore-cluster-twice" ? [1, 4] : [1]) {
       const placeholderOption = `--placeholder-count=${factor * PLACEHOLDER_COUNT}`;
@@ -99,6 +99,12 @@ export class ClusterRestorer {
       if (action === DEFAULT_RECOVERY_ACTION) await this.resumeOpenings(placeholderOption);
     }
     controller.restoreEvents.emit("end");
+  }
+
+  /** The backups of a running chain end at a certificate. A liar can halt it, and a chosen height may have none. */
+  private listJustifiedWarnings(): string[] {
+    if (this.liars.length > 0) return ["recipient_uncertain", "blocks_conflict"];
+    return this.context.action === "restore-to-height" ? ["recipient_uncertain"] : [];
   }
 
   private async resumeOpenings(placeholderOption: string): Promise<void> {

@@ -14,6 +14,7 @@ import {
 import type { OutcomePage } from "../format/api.js";
 import type { PaymentQuery, Request, WriteEvent } from "../history.js";
 import { type Credentials, type HttpResponse, sendHttpRequest } from "../support/http.js";
+import { Semaphore } from "../support/semaphore.js";
 import { getTimeMs } from "../support/time.js";
 
 export interface Endpoint {
@@ -31,8 +32,20 @@ const SUBMIT_WAIT_MS = 2000;
 const STREAM_WAIT_MS = 500;
 const REQUEST_TIMEOUT_MS = 4000;
 
+/**
+ * A timeout closes its connection. Without a limit, the TLS handshakes after an outage can saturate a starved recorder,
+ * so that all later requests time out too.
+ */
+const NODE_REQUEST_COUNT_MAX = 48;
+const semaphoresByUrl = new Map<string, Semaphore>();
+
+/** The timeout begins when the request is sent. A status, from which finality gaps are measured, never waits. */
 function sendApiRequest(node: Endpoint, path: string, body?: unknown): Promise<HttpResponse> {
-  return sendHttpRequest(`${node.url}/v1/${path}`, REQUEST_TIMEOUT_MS, body, node.credentials);
+  const send = () => sendHttpRequest(`${node.url}/v1/${path}`, REQUEST_TIMEOUT_MS, body, node.credentials);
+  if (path === "status") return send();
+  const semaphore = semaphoresByUrl.get(node.url) ?? new Semaphore(NODE_REQUEST_COUNT_MAX);
+  semaphoresByUrl.set(node.url, semaphore);
+  return semaphore.runTask(send);
 }
 
 function formatQuery(parameters: Record<string, string | number | boolean | undefined>): string {

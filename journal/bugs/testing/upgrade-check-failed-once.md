@@ -1,11 +1,12 @@
 # The upgrade check from 0.1.0 failed once
 
 **Found by** the maintainers at `b314fc2`, at a load average of about 150 on 32 cores. The failed assertion's text was not kept.
+The balances showed that the check had ended while it compared the receipts or sent the conflicts, and the kept data was right.
 
-**What is known.** The upgraded chain finalized. The balances show that the check ended before it resubmitted the skipped transfers, so
-while it compared the receipts or sent the conflicts. On the kept data, all four archives then served the same 29,140 outcomes, every
-used nonce was refused, and the interrupted payout paid only its remaining rows. A second run passed, as did the check from 0.2.0.
+**Seen again** by a model tester at `12921044`, from 0.1.0 and in that phase: `'cancelled' != 'applied'`.
 
-**Open.** The cause is unknown. The check also fails on a retryable refusal, which that load could cause.
+**Cause.** The check was wrong. It saves every 700th receipt or so, and the load shifts which ones those are. This sample had a
+`cancel_nonces` of an old payout. Its outcome in the stream is `applied`, while `receipt verify` and `wallet status` report the nonce as `cancelled`,
+as documented. The first failure fits that cause, but its text is gone, so that is not certain.
 
-At `d67ebffe`, both cases passed from both releases, on a loaded machine.
+**Fix.** The check expects `cancelled` there, and always samples a cancellation.
