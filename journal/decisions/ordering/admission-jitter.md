@@ -41,8 +41,25 @@ With provers that are also over half busy, stalls of 100 ms make proving itself 
 During a stall the lanes' recent counts do not change, so the producers of a lost site kept their shares, while their clients moved to the others and resent their
 unanswered transfers. A lane that does not respond now has no share, and its earlier load of three times `queue_delay_max_ms` is granted once for the resends.
 
+## The start of pacing
+
+With stalls of 150 ms, some seeds still refused a few transfers. I guessed that a producer's own stall made its waiting transactions look overdue, but leaving that time out changed nothing.
+A trace of the credits showed that lanes ran out of them only in the first half second of a period of pacing, for two reasons.
+
+- Pacing started without credits, just when the requests that the stall had held up arrived. It now starts with those of the jitter allowance.
+- After an idle start, the jitter was 0 until a stall had ended. It now starts at 50 ms, with the weight of two samples.
+
+| Variant | Seeds that refuse | Transfers refused, of 22,800 |
+|---|---|---|
+| Before | 4 of 12 | 4 to 24 |
+| Initial credits, on those four seeds | 1 of 4 | 4 |
+| Also the initial jitter | 1 of 30, ten of them new | 10 |
+
+An initial jitter before the first completion let an overload from idle build twice the backlog, which `OverloadIsThrottledBeforeItsFirstBlockCompletes` caught. Letting heavy senders wait
+for the first second of any pacing was not built: their clients would resend elsewhere after 400 ms, in the worst second of a real overload.
+
 ## Still missed
 
-With stalls of 150 ms, three of eight seeds still refuse 1 to 16 transfers. I guessed that a producer's own stall made its waiting transactions look overdue, but leaving that time out changed nothing.
+One seed in 30 still refuses. On real hosts with 40% of steal time, three producers made 58% of the refusals at 150,000 a second, before this change. A lane cannot tell its own host's lag from a queue.
 
 On the real hosts, a later run at 600,000 a second had 1,092 refusals and a p99 of 743 ms, against 3 million and 14 s. Those hosts had less steal time, so the run does not isolate this change.

@@ -151,9 +151,11 @@ double AdmissionCredits::compute_stage_rate(TimePoint now, Stage stage, double l
 void AdmissionCredits::start_pacing(TimePoint now) {
   const bool was_overloaded =
       std::ranges::any_of(meters_, [&](const StageMeter& meter) { return meter.has_reverted_base_delay(now); });
+  // A stall starts the pacing, and the requests that it has held up arrive just afterwards.
+  const double burst_count = recent_rate_ * std::ranges::max(jitter_allowances_).count();
   pacing_ = {.start_time = now,
              .earlier_rate = was_overloaded ? 0 : earlier_rate_factor * meters_[proving].measure_earlier_rate(now),
-             .limit = static_cast<double>(appended_count_)};
+             .limit = static_cast<double>(appended_count_) + burst_count};
 }
 
 }  // namespace proofledger

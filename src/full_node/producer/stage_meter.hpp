@@ -37,7 +37,7 @@ class StageMeter {
   Seconds get_target_delay() const { return target_delay_; }
   Seconds get_queue_time() const { return queue_time_; }
   /// Returns the mean fall of the delay from its peaks, beyond what the draining of a queue explains.
-  Seconds get_jitter() const { return jitter_; }
+  Seconds get_jitter() const { return base_delay_ ? jitter_ : Seconds(0); }
   /// A rate is the capacity only during a saturation. Otherwise a step from idle would meet a slow start.
   std::optional<double> find_capacity() const;
   /// Returns true if a saturation lasts only because the lane is still limited.
@@ -101,9 +101,10 @@ class StageMeter {
   Seconds peak_delay_{};
   /// How far the completions are ahead of their mean rate; at most the fall of the delay from peak_delay_.
   Seconds completion_lead_{};
-  Seconds jitter_{};
+  /// From the first completion on, the hosts count as stalling until about ten more have shown otherwise.
+  Seconds jitter_ = 50ms;
   uint64_t jitter_update_count_ = 0;
-  int jitter_sample_count_ = 0;
+  int jitter_sample_count_ = 2;
   Time jitter_update_time_ = distant_past;
   Time last_queue_time_ = distant_past;
   Time last_limit_time_ = distant_past;
