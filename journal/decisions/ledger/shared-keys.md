@@ -41,3 +41,7 @@ I had expected the sender's second cache line to slow execution. The difference 
 
 **Missed.** The heap reserve of 1.5 GiB is the rest of the 5.88, so 5 GiB needs the single store. A kill just before a snapshot replays up to 16 million transfers instead of 1.2,
 and a disk of 200 MB/s needs 13 s for the 2.6 GB of a snapshot; both miss 8 s. 250 million wallets were not run. They extrapolate to 28.2 GiB with the reserve.
+
+**Later, 250 million wallets.** One run of `bench/restart_benchmark.py` at `e3a0767d`, with three producers on one machine of 32 AMD EPYC cores and 125 GiB, not audited. After 3 million transfers a producer took
+28.96 GiB. Killed and restarted on 8 cores, it served after 41 s with 28.21 GiB. So the 60 s hold, and the 28 GiB do not. By calculation the state is 26.7 GiB; the rest is the heap's reserve, and under load the index's running
+totals of 8 bytes a wallet. A smaller reserve was not built: a loaded producer needs an estimated 0.9 GiB of heap at 40 million wallets, which still misses 5 GiB, and a step in load would wait for page faults again.

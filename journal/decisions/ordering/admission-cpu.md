@@ -40,8 +40,15 @@ Three alternating runs of 30 s with 450,000 a second offered, on 32 AMD EPYC cor
 | Prefetched keys and cache slots; subscriptions behind pointers; blocks of 16 in the queue; one clock read for each list | Protocol | 1.68, 1.71, 1.78 | 1.50, 1.55, and 1.75 in a run that collapsed |
 | Both | Finalized a second | 377,000, 380,000, 390,000 | 398,000, 399,000, and 338,000 in that run |
 
-Clients now also share lists, and a producer with over 16,000 signatures a second collects them for 3 ms. That adds about 2 ms to its latency. Six local runs at a load average of 70 differed more
-between repeats than between versions.
+Clients now also share lists, and a producer with over 16,000 signatures a second collects them for 3 ms. These are audited runs of 10 s on the same type of machine, at 150,000 a second.
+Each of the four producers so had the rate of one of 16 at 600,000, but only one client.
+
+| Commit | Verification, µs a signature | Its mean latency, ms | p99 to a receipt, ms |
+|---|---|---|---|
+| `d6698729` | 14.4, 14.6, 15.2 | 1.4 to 1.5 | 209, 202, 198 |
+| `e3a0767d` | 12.0, 12.3, 11.9 | 4.1 to 4.3 | 234, 214, 217 |
+
+So an idle machine pays about 15 ms of its p99, more than the 5 ms that I expected. Sixteen producers at 150,000 a second stay below the threshold.
 
 **The cost of scrubbing by checksum:** a record that was damaged in memory before its checksum was computed is found only by the hashed share of a pass, a start, a custody check or a reader.
 Up to 100,000 transactions a second of scrubbing, which is an idle chain's, nothing changes.
