@@ -3,6 +3,7 @@
 
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
 
@@ -52,6 +53,25 @@ void translate_exception(std::exception_ptr pointer) {
     PyErr_SetObject(type.ptr(), type(error.code.get_name(), message, is_transient_error(error)).ptr());
   }
 }
+
+/// Like py::gil_scoped_release, whose destructor aborts the process if a daemon thread returns while the interpreter
+/// exits: CPython then ends that thread by unwinding its stack. This blocks the thread until the process has ended.
+class InterpreterUnlock {
+ public:
+  InterpreterUnlock() = default;
+  InterpreterUnlock(const InterpreterUnlock&) = delete;
+  InterpreterUnlock& operator=(const InterpreterUnlock&) = delete;
+  ~InterpreterUnlock() {
+    try {
+      PyEval_RestoreThread(state_);
+    } catch (...) {
+      for (;;) ::pause();
+    }
+  }
+
+ private:
+  PyThreadState* state_ = PyEval_SaveThread();
+};
 
 std::optional<PinnedCheckpoint> parse_checkpoint(const std::optional<std::string>& text) {
   return text ? std::optional(take_value(parse_pinned_checkpoint(*text))) : std::nullopt;
@@ -268,7 +288,7 @@ class StreamHandle {
 
 void define_module(py::module_& module) {
   using OptionalText = const std::optional<std::string>&;
-  const py::call_guard<py::gil_scoped_release> unlocked;
+  const py::call_guard<InterpreterUnlock> unlocked;
   py::register_local_exception_translator(translate_exception);
   module.attr("VERSION") = PROOFLEDGER_VERSION;
   module.attr("POLL_INTERVAL_SECONDS") = std::chrono::duration<double>(OutcomeStream::poll_interval).count();

@@ -4,20 +4,23 @@ import datetime
 
 import openpyxl
 
-from harness import run_command, write_csv
+from harness import run_command, wait_until, write_csv
 from iso_messages import list_fields, read_message, write_credit_transfers
-from payout_case import PayoutTestCase, Row, make_rows, read_csv
+from payout_case import (PayoutTestCase, Row, fetch_executed_balances, kill_command, make_rows, pause_finality,
+                         read_csv)
 
 LONG_REFERENCE = "Müller & Söhne <invoice 2027/0042>"
 
 
 class CorporateFileTest(PayoutTestCase):
-    def pay_message(self, rows, expected_exit_code=0, execution_date="2026-01-31", **options):
+    def start_message(self, rows, execution_date="2026-01-31", **options):
         path = write_credit_transfers(self.get_path(f"payout-{self.sender}.xml"), self.sender, rows, execution_date)
         self.report_file = self.get_path(f"report-{self.sender}.xml")
-        return self.cluster.run_command("payout", path, "--from", self.sender, plain_ids=True,
-                                        results=self.results_file, status_report=self.report_file,
-                                        expected_exit_code=expected_exit_code, **options)
+        return self.cluster.start_command("payout", path, "--from", self.sender, plain_ids=True,
+                                          results=self.results_file, status_report=self.report_file, **options)
+
+    def pay_message(self, rows, expected_exit_code=0, *arguments, **options):
+        return self.start_message(rows, *arguments, **options).wait_for_json(expected_exit_code)
 
     def test_workbook_pays_the_same_ids_as_its_csv(self):
         rows = make_rows(5000)
@@ -44,6 +47,13 @@ class CorporateFileTest(PayoutTestCase):
                          [("MESSAGE-1", "12.57", "PART")])
         self.assertEqual(list_fields(report, "TxInfAndSts", "OrgnlEndToEndId", "TxSts", "StsRsnInf/Rsn/Cd"),
                          [("E2E-1", "ACSC", None), ("E2E-2", "RJCT", "AC06")])
+        initial_balance = min(fetch_executed_balances(self.cluster, self.sender))
+        with pause_finality(self.cluster):
+            command = self.start_message(rows, retry_failed=True)
+            wait_until("the retry is pending",
+                       lambda: min(fetch_executed_balances(self.cluster, self.sender)) < initial_balance)
+            kill_command(command)
+        self.assertEqual(list_fields(read_message(self.report_file), "TxInfAndSts", "TxSts"), [("ACSC",), ("PDNG",)])
         self.pay_message(rows, retry_failed=True)
         self.assertEqual(read_message(self.report_file).findtext(".//GrpSts"), "ACSC")
         self.assertTrue(self.run_payout(rows)["is_already_paid"])

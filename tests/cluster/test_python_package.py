@@ -8,6 +8,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
+from harness import TIMEOUT_SECONDS
 from payout_case import PayoutTestCase, Row, format_amount, issue_token, make_rows, pause_finality
 from python_package import install_wheel
 
@@ -111,6 +112,20 @@ class PythonPackageTest(PayoutTestCase):
         self.assertEqual([outcome.id for outcome in whole_ledger][:-1], [outcome.id for outcome in outcomes[4322:]])
         self.assert_raises_code("cursor_invalid", self.client.stream_outcomes, cursor="1-0")
         self.assert_raises_code("chain_mismatch", self.client.stream_outcomes, cursor="999999.1.0." + 64 * "0")
+
+    def test_program_exits_while_daemon_threads_wait(self):
+        program = """if True:
+            import proofledger, sys, threading, time
+            wallet = proofledger.Client(sys.argv[1]).load_wallet(1)
+            def read_for_ever():
+                while True:
+                    wallet.prove_balance()
+            for _ in range(4):
+                threading.Thread(target=read_for_ever, daemon=True).start()
+            time.sleep(0.2)"""
+        for _ in range(3):
+            subprocess.run([self.get_path("environment/bin/python"), "-c", program, self.cluster.genesis_file],
+                           check=True, timeout=TIMEOUT_SECONDS)
 
     def test_stubs_match_the_module_and_reject_a_float(self):
         native = importlib.import_module("proofledger._native")

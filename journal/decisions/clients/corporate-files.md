@@ -21,6 +21,7 @@ An integration engineer's systems export workbooks and pain.001, and expect pain
 - 102 workbooks of the calamine project, cell by cell against openpyxl: 89 were equal, 7 fail in openpyxl, and 3 were refused (a password, invalid XML, backslashes in part names).
   Of the 3 that differ, 2 have dates that openpyxl returns as numbers, and one has byte order marks in cells.
 - **Wrong guess:** that a cell has either a value or an inline string. That corpus has a writer that stores both, and the first version joined them, so 5 would have read as 55.
+- 300 s of libFuzzer on each reader, 160,000 inputs in all, found nothing.
 - 70 variants of a workbook and a message, as people save them: none was misread.
 
 ## Cost
@@ -33,5 +34,8 @@ A dry run, which includes the look-up of every id, in CPU seconds on a loaded ma
 | 1 million | 7.5, in 165 MiB | 11.5, in 246 MiB | 11.1, in 157 MiB |
 
 expat takes 30% of either large run, which is most of the difference, and no other function takes over 5%.
+
+Paying that pain.001 with its pain.002 took 26 s in 340 MiB. Its camt.053 has 895 MB, and took 14 s against 5.5 for CSV. Opening 1,000 wallets took 0.13 s, and a million 89 s in 348 MiB,
+which includes a check of every public key before any is sent; that check runs on all cores.
 
 The client modules became position-independent with this change, for the Python package. With `-fno-semantic-interposition`, `ledger_benchmark`'s pipeline of 1 million accounts takes 5.744 billion instructions instead of 5.738 (cachegrind).

@@ -111,8 +111,7 @@ Status check_execution_date(const PayoutCommandOptions& options, const PayoutFil
                     file.message->execution_date);
 }
 
-Status write_reports(const PayoutCommandOptions& options, const PayoutFile& file) {
-  PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.payout.results_file, file));
+Status write_requested_report(const PayoutCommandOptions& options, const PayoutFile& file) {
   if (options.status_report_file.empty()) return {};
   return write_status_report(options.status_report_file, file, generate_message_id(),
                              format_utc_time(get_unix_time_ms()));
@@ -185,9 +184,17 @@ Status run_payout(const PayoutCommandOptions& command_options, const WalletSessi
   PROOFLEDGER_RETURN_IF_ERROR(cancel_removed_rows(payer, *plan));
   if (plan->due_row_count != 0 && is_replaceable_file(options.results_file))
     PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.results_file, file));
+  // If this run is killed, an earlier report must not still reject the rows that it retries.
+  if (const std::filesystem::path& report_file = command_options.status_report_file;
+      plan->due_row_count != 0 && std::filesystem::exists(report_file) && is_replaceable_file(report_file)) {
+    PROOFLEDGER_RETURN_IF_ERROR(write_requested_report(command_options, file));
+  }
   const Status status = pay_rows(payer, file, *plan);
   const PayoutTotals totals = add_totals(session, file, *plan, summary);
-  if (const Status written = write_reports(command_options, file); !written)
+  if (const Status written = write_payout_results(options.results_file, file).and_then([&] {
+        return write_requested_report(command_options, file);
+      });
+      !written)
     return make_error(written.error().code, "{}; repeat the command to write it, which pays no row twice",
                       written.error().message);
   return status.and_then([&] { return check_failures(file, totals); });
