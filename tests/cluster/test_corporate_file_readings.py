@@ -6,7 +6,6 @@ import openpyxl
 
 from harness import write_csv
 from iso_messages import write_credit_transfers
-from known_failure import expect_known_failure
 from payout_case import PayoutTestCase, Row
 
 HEADER = ["Invoice", "recipient", "amount"]
@@ -31,12 +30,10 @@ class CorporateFileReadingTest(PayoutTestCase):
         for name in "invoices.xlsx", "invoices.csv":
             self.try_payout(self.get_path(name), id="invoice-{Invoice}", currency="USD", count=1, total="1.25")
         debit = self.get_debit()
-        with expect_known_failure("a number has its stored value in xlsx, and its displayed text in CSV"):
-            self.assertEqual(debit, 125)
+        self.assertEqual(debit, 125)
 
     def test_future_date_with_a_short_year_is_not_paid(self):
         date = (datetime.date.today() + datetime.timedelta(days=30)).strftime("%y-%m-%d")
         self.try_payout(write_credit_transfers(self.get_path("payout.xml"), self.sender, [Row("E2E-1", 1, 100)], date))
         debit = self.get_debit()
-        with expect_known_failure("a ReqdExctnDt such as 27-01-31 is read as the year 27"):
-            self.assertEqual(debit, 0)
+        self.assertEqual(debit, 0)

@@ -3,7 +3,6 @@
 import json
 
 from harness import run_command
-from known_failure import expect_known_failure
 from restore_case import RestoreTestCase
 from test_webhooks import Receiver
 
@@ -31,5 +30,4 @@ class WebhookRestoreTest(RestoreTestCase):
         self.assert_payment_applies(self.cluster, idempotency_key="invoice")
         result = self.deliver_events(receiver)
         event_ids = {event["id"] for request in receiver.requests for event in json.loads(request["body"])["data"]}
-        with expect_known_failure("the receiver gets one payment under two ids, and nobody learns of the restore"):
-            self.assertEqual((result.get("error", {}).get("code"), len(event_ids)), ("chain_mismatch", 1))
+        self.assertEqual((result.get("error", {}).get("code"), len(event_ids)), ("chain_mismatch", 1))

@@ -87,6 +87,7 @@ TEST_F(WorkbookTest, RefusesAmountsThatMayDifferFromWhatIsShown) {
       {make_number_cell("46143", 2), "0", "is a date"},
       {make_number_cell("5", 1), "#,##0.00\\ [$€-407]", "is not a number in USD"},
       {make_number_cell("5", 1), R"(0.0,,"M")", "is not a number in USD"},
+      {make_number_cell("5000", 1), "#,##0,", "is not a number in USD"},
       {make_number_cell("0.5", 1), "0%", "is not a number in USD"},
       {"<c><v>1</v><v>2</v></c>", "0", "has two values"},
       {make_number_cell("NaN"), "0", "error value"},
@@ -131,7 +132,12 @@ TEST_F(WorkbookTest, IdentifiersAreThoseOfTheCsvExportOrRefused) {
       {make_number_cell("1.2345678901234568E+17"), "0", "in cell D2 has over 15 digits"},
       {make_number_cell("46418", 1), "mmm-yy", "is a date"},
       {make_number_cell("46418", 2), "0", "is a date"},
-      {make_number_cell("42", 1), R"("INV-"0000)", "whose format adds text"},
+      {make_number_cell("42", 1), R"("INV-"0000)", "a formatted number"},
+      {make_number_cell("1042", 1), "#,##0", "a formatted number"},
+      {make_number_cell("1042", 1), R"(0000"."0000)", "a formatted number"},
+      {make_number_cell("1042", 1), "0,", "a formatted number"},
+      {make_number_cell("1042.4", 1), "0", "a fraction"},
+      {make_number_cell("2027.1"), "0", "a fraction"},
   };
   for (const auto& [cell, format_code, text] : cases)
     EXPECT_THAT(read_parts(make_workbook(make_payment(make_number_cell("1"), cell), format_code)), HasSubstr(text));

@@ -21,6 +21,8 @@ An integration engineer's systems export workbooks and pain.001, and expect pain
 - 102 workbooks of the calamine project, cell by cell against openpyxl: 89 were equal, 7 fail in openpyxl, and 3 were refused (a password, invalid XML, backslashes in part names).
   Of the 3 that differ, 2 have dates that openpyxl returns as numbers, and one has byte order marks in cells.
 - **Wrong guess:** that a cell has either a value or an inline string. That corpus has a writer that stores both, and the first version joined them, so 5 would have read as 55.
+- **Wrong guess:** that a number's stored value is its text. An independent test paid invoice 1042 twice: in the format `#,##0` it was `1042` in xlsx and `1,042` in the CSV export. Only amounts may now have a format or a fraction.
+  The same test paid a message early, because `strptime` read `27-01-31` as the year 27.
 - 300 s of libFuzzer on each reader, 160,000 inputs in all, found nothing.
 - 70 variants of a workbook and a message, as people save them: none was misread.
 

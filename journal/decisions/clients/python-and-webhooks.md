@@ -28,4 +28,5 @@ One run each, on a machine with a load average of 45 to 85, so only CPU time and
 - The webhook synced its cursor after every request. Within a page it now does so at most every 100 ms, and before any retry. A kill repeats at most those requests.
 - Each Python result held its outcome three times: as a receipt, as JSON and as objects. The last two are now built on access.
 - pybind11's guard for the interpreter's lock aborted 10 of 10 programs that exited while a daemon thread was in a call. The module has its own, which blocks such a thread.
+- **Wrong guess:** that the acknowledged cursor suffices to detect a restore. An independent test lost a response and then its block, and the receiver got the repeated payment under a second id. The last event of each page is now stored before it is sent.
 - **Wrong guess:** that a client must store the cursor only with an event. A quiet wallet's cursor would then fall behind the producers' retention.

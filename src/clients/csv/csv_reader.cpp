@@ -111,10 +111,12 @@ Result<WorkbookSheet> choose_sheet(Workbook& workbook, const CsvFormat& format) 
 std::string_view describe_cell_problem(CellKind kind, bool is_amount) {
   switch (kind) {
     case CellKind::text:
-    case CellKind::number:
+    case CellKind::plain_integer:
       return {};
-    case CellKind::labelled_number:
-      return is_amount ? "" : "is a number whose format adds text; enter it as text";
+    case CellKind::formatted_number:
+      return is_amount ? ""
+                       : "is a fraction or a formatted number, which may differ from what is shown; enter it as text, "
+                         "or as an integer in the format General";
     case CellKind::rounded_number:
       return "has over 15 digits, which the spreadsheet has rounded; enter it as text";
     case CellKind::localized_date:

@@ -95,8 +95,11 @@ NumberFormat parse_number_format(std::string_view code) {
   const std::string& pattern = section.pattern;
   if (section.has_date_part)
     return {pattern == "yyyy-mm-dd" ? iso_date : pattern == "yyyy-mm" ? iso_month : other_date};
-  const bool has_only_zeros = pattern.find_first_not_of('0') == std::string::npos;
-  return {number, std::move(section.label), has_only_zeros ? pattern.size() : 0};
+  if (code.find_first_not_of('0') == std::string_view::npos)
+    return {.is_plain = true, .padded_digit_count = code.size()};
+  // Each comma after the digits divides the shown number by 1,000.
+  if (section.label.empty() && pattern.ends_with(',')) section.label = "shown scaled";
+  return {number, std::move(section.label), code == "General" || code == "GENERAL" || code == "@"};
 }
 
 // ECMA-376, part 1, 18.8.30.
@@ -104,7 +107,7 @@ NumberFormat get_builtin_number_format(uint64_t id) {
   const auto is_within = [id](uint64_t first, uint64_t last) { return id >= first && id <= last; };
   if (is_within(14, 22) || is_within(27, 36) || is_within(45, 47) || is_within(50, 58) || is_within(71, 81))
     return {NumberFormat::Kind::other_date};
-  return {.label = is_within(9, 10) || is_within(67, 68) ? "%" : ""};
+  return {.label = is_within(9, 10) || is_within(67, 68) ? "%" : "", .is_plain = id <= 1 || id == 49};
 }
 
 CellKind format_cell_number(double value, const NumberFormat& format, bool counts_days_from_1904, std::string& text) {
@@ -121,11 +124,12 @@ CellKind format_cell_number(double value, const NumberFormat& format, bool count
     std::erase(text, '.');
     text.insert(value < 0 ? 1 : 0, "0." + std::string(zero_count, '0'));
   }
-  if (text.size() < format.padded_digit_count && text.find_first_of("-.") == std::string::npos)
-    text.insert(0, format.padded_digit_count - text.size(), '0');
-  if (format.label.empty()) return CellKind::number;
-  text.append(" ").append(format.label);
-  return CellKind::labelled_number;
+  if (format.is_plain && text.find_first_of("-.") == std::string::npos) {
+    text.insert(0, format.padded_digit_count - std::min(text.size(), format.padded_digit_count), '0');
+    return CellKind::plain_integer;
+  }
+  if (!format.label.empty()) text.append(" ").append(format.label);
+  return CellKind::formatted_number;
 }
 
 }  // namespace proofledger

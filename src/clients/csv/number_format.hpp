@@ -13,10 +13,10 @@ inline constexpr size_t spreadsheet_digit_count = 15;
 
 enum class CellKind : uint8_t {
   text,
-  /// A decimal with a point and no grouping.
-  number,
-  /// A number, a space, and the literal text of its format, such as a currency symbol.
-  labelled_number,
+  /// Digits alone, as a CSV export has them in every locale.
+  plain_integer,
+  /// A decimal with a point and no grouping, then any literal text of its format. An export may have another text.
+  formatted_number,
   // No row may read these.
   rounded_number,
   localized_date,
@@ -30,6 +30,8 @@ struct NumberFormat {
   Kind kind = Kind::number;
   /// What a positive number is shown with, such as "€" or "%".
   std::string label;
+  /// "General", "@" or only zeros, which show an integer as its digits.
+  bool is_plain = false;
   /// For a format such as "00000".
   size_t padded_digit_count = 0;
 };

@@ -231,7 +231,7 @@ class Workbook::SheetReader : public XmlHandler {
   }
 
   Result<CellKind> convert_number() {
-    static const NumberFormat general_format;
+    static const NumberFormat general_format{.is_plain = true};
     const std::vector<NumberFormat>& formats = workbook_.formats_;
     const NumberFormat& format = style_index_ < formats.size() ? formats[style_index_] : general_format;
     // The type "d" has the form 2027-01-31T00:00:00.
@@ -302,7 +302,7 @@ Status Workbook::load_parts() {
       counts_days_from_1904_ = value == "1" || value == "true";
     }
     if (element.path != "/workbook/sheets/sheet") return false;
-    const auto entry = relationships->find(get_attribute(element, "id"));
+    const auto entry = relationships->find(std::string(element.find_prefixed_attribute("id").value_or("")));
     if (entry == relationships->end() || entry->second.type != "worksheet") return false;
     sheets_.push_back({get_attribute(element, "name"), entry->second.part_name,
                        element.find_attribute("state").value_or("visible") != "visible"});

@@ -1,1 +1,1 @@
-add_module(iso20022 proofledger_csv proofledger_ledger)
+add_module(iso20022 proofledger_csv proofledger_api)

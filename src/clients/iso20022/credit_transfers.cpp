@@ -205,15 +205,18 @@ class CreditTransferReader : public XmlHandler {
     return {};
   }
 
+  Status check_currency(std::string_view name, std::optional<std::string_view> code) const {
+    if (!code || std::ranges::equal(*code, rules_.currency.code)) return {};
+    return make_error("currency_mismatch", "{} is {}, expected {}", name, quote_field(*code),
+                      fmt::join(rules_.currency.code, ""));
+  }
+
   Result<Amount> parse_transfer_amount() const {
     if (transfer_fields_.find_value("Amt/EqvtAmt"))
       return make_error("pain_invalid", "EqvtAmt asks for a currency exchange, which a payout does not make");
     const Result<std::string_view> text = transfer_fields_.get_value("Amt/InstdAmt");
     PROOFLEDGER_RETURN_IF_ERROR(text);
-    if (!std::ranges::equal(currency_code_, rules_.currency.code)) {
-      return make_error("currency_mismatch", "Ccy is {}, expected {}", quote_field(currency_code_),
-                        fmt::join(rules_.currency.code, ""));
-    }
+    PROOFLEDGER_RETURN_IF_ERROR(check_currency("Ccy", currency_code_));
     return parse_decimal("InstdAmt", *text);
   }
 
@@ -245,6 +248,7 @@ class CreditTransferReader : public XmlHandler {
         transfer_.line_number,
         {fields.copy_identifier("PmtId/EndToEndId", /*is_required=*/true, transfer_.ids.end_to_end_id),
          fields.copy_identifier("PmtId/InstrId", /*is_required=*/false, transfer_.ids.instruction_id), copy_uetr(),
+         check_currency("CdtrAcct/Ccy", fields.find_value("CdtrAcct/Ccy")),
          amount.map([&](Amount value) { transfer_.amount = value; }),
          get_account(fields, "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id").map([&](std::string_view account) {
            transfer_.creditor_account = account;
@@ -306,7 +310,8 @@ class CreditTransferReader : public XmlHandler {
     PaymentGroup& group = message_.groups.emplace_back(PaymentGroup{.transfer_count = group_totals_.count});
     report_errors(group_line_number_,
                   {group_.copy_identifier("PmtInfId", /*is_required=*/true, group.id), check_method(), check_debtor(),
-                   add_execution_date(), check_control_values(group_, group_totals_, "this PmtInf")});
+                   check_currency("DbtrAcct/Ccy", group_.find_value("DbtrAcct/Ccy")), add_execution_date(),
+                   check_control_values(group_, group_totals_, "this PmtInf")});
     return {};
   }
 
@@ -321,11 +326,12 @@ class CreditTransferReader : public XmlHandler {
   TransferTotals totals_;
   UniqueFields group_{"PmtInfId",         "PmtMtd",           "NbOfTxs",
                       "CtrlSum",          "ReqdExctnDt",      "ReqdExctnDt/Dt",
-                      "ReqdExctnDt/DtTm", "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id"};
+                      "ReqdExctnDt/DtTm", "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id",
+                      "DbtrAcct/Ccy"};
   uint64_t group_line_number_ = 0;
   TransferTotals group_totals_;
-  UniqueFields transfer_fields_{"PmtId/EndToEndId", "PmtId/InstrId",    "PmtId/UETR",         "Amt/InstdAmt",
-                                "Amt/EqvtAmt",      "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"};
+  UniqueFields transfer_fields_{"PmtId/EndToEndId", "PmtId/InstrId",    "PmtId/UETR",          "Amt/InstdAmt",
+                                "Amt/EqvtAmt",      "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id", "CdtrAcct/Ccy"};
   CreditTransfer transfer_;
   std::string currency_code_;
   std::string creditor_references_;

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <random>
 
+#include "api/utc_time.hpp"
 #include "csv/csv_reader.hpp"
 #include "ledger/amount.hpp"
 
@@ -51,6 +52,9 @@ Status add_amount_element(XmlWriter& writer, std::string_view path, Amount amoun
 }
 
 std::optional<int64_t> parse_iso_time(std::string_view text) {
+  // strptime() also takes a short year, and February 30.
+  const std::string_view date = text.substr(0, std::string_view("2027-01-31").size());
+  if (!parse_utc_time(date)) return std::nullopt;
   const std::string terminated(text);
   std::tm time{.tm_isdst = -1};
   const char* rest = strptime(terminated.c_str(), text.find('T') == std::string_view::npos ? "%F" : "%FT%T", &time);

@@ -89,6 +89,13 @@ Result<PayoutLayout> plan_message_layout(PayoutProfile profile) {
   return layout;
 }
 
+/// Returns true for the standard's NOTPROVIDED, however it is spelled.
+bool is_placeholder_id(std::string_view field) {
+  if (!boost::istarts_with(field, "not", std::locale::classic())) return false;
+  field.remove_prefix(std::min(field.find_first_not_of(" _-", 3), field.size()));
+  return boost::iequals(field, "provided", std::locale::classic());
+}
+
 bool is_address(std::string_view field) {
   return field.starts_with("pl-") || boost::istarts_with(field, "pl-", std::locale::classic());
 }
@@ -150,7 +157,7 @@ class RowParser {
   Status parse_key(std::span<const std::string_view> fields, PayoutRow& row) const {
     const bool is_message = !layout_.message_columns.empty();
     const auto key_fields = fields.first(layout_.key_template.get_columns().size());
-    if (is_message && std::ranges::count(key_fields, "NOTPROVIDED") != 0) {
+    if (is_message && std::ranges::any_of(key_fields, is_placeholder_id)) {
       return make_error("id_invalid",
                         "NOTPROVIDED identifies no payment; export ids, or select others, as with --column id=InstrId");
     }

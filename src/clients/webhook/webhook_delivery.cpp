@@ -25,8 +25,8 @@ constexpr Duration busy_store_interval = 100ms;
 /// One line: the chain, the wallet and the cursor.
 class CursorFile {
  public:
-  CursorFile(const DeliveryOptions& options, const Hash& chain_id)
-      : path_(options.state_directory / "cursor"),
+  CursorFile(const DeliveryOptions& options, const Hash& chain_id, const char* name)
+      : path_(options.state_directory / name),
         subject_(fmt::format("{} {} ", format_hex(chain_id),
                              options.account_id ? std::to_string(*options.account_id) : "all")) {}
 
@@ -61,7 +61,11 @@ class CursorFile {
 class Delivery {
  public:
   Delivery(Client& client, WebhookEndpoint& endpoint, const DeliveryOptions& options)
-      : client_(client), endpoint_(endpoint), options_(options), file_(options, client.get_chain().chain_id) {}
+      : client_(client),
+        endpoint_(endpoint),
+        options_(options),
+        file_(options, client.get_chain().chain_id, "cursor"),
+        sent_file_(options, client.get_chain().chain_id, "sent") {}
 
   Result<DeliveryTotals> follow_stream() {
     PROOFLEDGER_RETURN_IF_ERROR(open_stream());
@@ -71,6 +75,10 @@ class Delivery {
     for (;;) {
       const auto page = retry_read([&] { return stream_->read_page(); });
       PROOFLEDGER_RETURN_IF_ERROR(page);
+      if (!page->empty() && page->back().cursor.position > sent_position_) {
+        sent_file_.store_cursor(page->back().cursor);
+        sent_position_ = page->back().cursor.position;
+      }
       for (size_t offset = 0; offset < page->size(); offset += options_.batch_size) {
         const auto batch =
             std::span(*page).subspan(offset, std::min<size_t>(options_.batch_size, page->size() - offset));
@@ -90,6 +98,13 @@ class Delivery {
   Status open_stream() {
     const Result<std::optional<OutcomeCursor>> stored = file_.load_cursor();
     PROOFLEDGER_RETURN_IF_ERROR(stored);
+    const Result<std::optional<OutcomeCursor>> sent = sent_file_.load_cursor();
+    PROOFLEDGER_RETURN_IF_ERROR(sent);
+    if (const std::optional<OutcomeCursor>& cursor = *sent) {
+      PROOFLEDGER_RETURN_IF_ERROR(
+          retry_read([&] { return OutcomeStream::open(client_, options_.account_id, cursor); }));
+      sent_position_ = cursor->position;
+    }
     std::optional<OutcomeCursor> start = *stored;
     if (!start && options_.first_height) start = {.position = {*options_.first_height, 0}};
     auto stream = retry_read([&] { return OutcomeStream::open(client_, options_.account_id, start); });
@@ -157,6 +172,10 @@ class Delivery {
   WebhookEndpoint& endpoint_;
   const DeliveryOptions& options_;
   CursorFile file_;
+  /// Follows the last outcome that may have been sent. The receiver can have stored one without acknowledging it, so a
+  /// restore that loses it must stop the delivery too.
+  CursorFile sent_file_;
+  OutcomePosition sent_position_;
   std::unique_ptr<OutcomeStream> stream_;
   /// The receiver has accepted all outcomes before it.
   OutcomeCursor delivered_cursor_;

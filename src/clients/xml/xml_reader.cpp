@@ -165,7 +165,15 @@ class XmlParser {
 
 std::optional<std::string_view> XmlElement::find_attribute(std::string_view name) const {
   for (const char** attribute = attributes; *attribute != nullptr; attribute += 2) {
-    if (split_name(attribute[0]).second == name) return attribute[1];
+    if (attribute[0] == name) return attribute[1];
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string_view> XmlElement::find_prefixed_attribute(std::string_view local_name) const {
+  for (const char** attribute = attributes; *attribute != nullptr; attribute += 2) {
+    const auto [attribute_namespace, name] = split_name(attribute[0]);
+    if (!attribute_namespace.empty() && name == local_name) return attribute[1];
   }
   return std::nullopt;
 }

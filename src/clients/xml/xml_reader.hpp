@@ -22,8 +22,10 @@ struct XmlElement {
   /// Names and values in turn, up to a null pointer.
   const char** attributes = nullptr;
 
-  /// Compares only the local name.
+  /// Finds one without a namespace.
   std::optional<std::string_view> find_attribute(std::string_view name) const;
+  /// Finds one in any namespace.
+  std::optional<std::string_view> find_prefixed_attribute(std::string_view local_name) const;
 };
 
 /// An error of any handler ends the document, and is returned unchanged.
