@@ -79,7 +79,7 @@ class AggregatorEngine final : public ConsensusEngine, private FollowerListener 
 
   void on_heartbeat(const Heartbeat& heartbeat) override {
     heartbeat_time_ = context_.get_time();
-    summer_.set_excluded_voters(heartbeat.aggregation_faults.excluded_voters);
+    summer_.set_faults(heartbeat.aggregation_faults);
     if (!follower_.is_behind(heartbeat.state)) return;
     context_.runtime.scheduler.schedule(sync_delay, [this, view = heartbeat.view, state = heartbeat.state] {
       if (follower_.is_behind(state)) follower_.request_sync(make_producer_id(context_.chain.get_leader(view)));

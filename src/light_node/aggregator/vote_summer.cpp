@@ -40,6 +40,7 @@ VerifiedVotes verify_votes(const ChainContext& chain, std::span<const VoteSum> v
     const std::span<const VoteSum> range = ranges.back();
     ranges.pop_back();
     if (auto sum = add_signatures(range); sum && verify_vote_sum(chain, *sum)) {
+      sum->is_verified = true;
       result.sums.push_back(std::move(*sum));
     } else if (range.size() == 1) {
       result.invalid_signers.push_back(range.front().signers.front());
@@ -75,6 +76,16 @@ void VoteSummer::update_ballots(const SyncState& state) {
   }
 }
 
+void VoteSummer::set_faults(AggregationFaults faults) {
+  faults_ = std::move(faults);
+  if (!faults_.requires_verification) return;
+  for (const auto& ballot : ballots_) {
+    if (!ballot->is_open) continue;
+    std::ranges::move(std::exchange(ballot->unverified_votes, {}), std::back_inserter(ballot->queued_votes));
+    flush_when_due(ballot);
+  }
+}
+
 Status VoteSummer::add_vote(uint32_t validator_index, const VoteBatch& batch) {
   if (batch.parts.size() != 1) {
     return make_error("vote_part_not_allowed", "{} sent {} vote parts to an aggregator, expected 1",
@@ -83,7 +94,7 @@ Status VoteSummer::add_vote(uint32_t validator_index, const VoteBatch& batch) {
   const auto ballot = std::ranges::find(ballots_, batch.digest, &Ballot::digest);
   const auto penalty = penalty_ends_.find(validator_index);
   if (ballot == ballots_.end() || (*ballot)->received_voters.contains(validator_index) ||
-      excluded_voters_.contains(validator_index) ||
+      faults_.excluded_voters.contains(validator_index) ||
       (penalty != penalty_ends_.end() && context_.get_time() < penalty->second)) {
     return {};
   }
@@ -95,23 +106,22 @@ Status VoteSummer::add_vote(uint32_t validator_index, const VoteBatch& batch) {
 
 void VoteSummer::flush_when_due(const std::shared_ptr<Ballot>& ballot) {
   if (ballot->queued_votes.empty() || ballot->is_verifying || ballot->is_timer_running) return;
-  ballot->is_verifying = ballot->is_timer_running = true;
+  ballot->is_timer_running = true;
   context_.runtime.scheduler.schedule(ballot->is_open ? send_interval_ : closed_send_interval, [this, ballot] {
     ballot->is_timer_running = false;
     flush_when_due(ballot);
   });
+  // A malformed signature makes the addition fail, and the verification then finds its signer.
+  if (auto sum = faults_.requires_verification ? std::nullopt : add_signatures(ballot->queued_votes)) {
+    std::ranges::move(std::exchange(ballot->queued_votes, {}), std::back_inserter(ballot->unverified_votes));
+    return send_sum(*ballot, std::move(*sum));
+  }
+  ballot->is_verifying = true;
   run_job(
       context_.crypto_queue,
       [&chain = context_.chain, votes = std::exchange(ballot->queued_votes, {})] { return verify_votes(chain, votes); },
       [this, ballot](VerifiedVotes result) {
-        for (VoteSum& sum : result.sums) {
-          record_trace_event("votes_aggregated", get_trace_key(sum.digest.bytes), sum.signers.size());
-          vote_count_ += sum.signers.size();
-          const SharedBytes message = encode_consensus_message(std::move(sum));
-          for (const NodeId collector :
-               std::span(ballot->collectors).first(ballot->is_open ? ballot->collectors.size() : 1))
-            context_.links.send(collector, message);
-        }
+        for (VoteSum& sum : result.sums) send_sum(*ballot, std::move(sum));
         for (const uint16_t signer : result.invalid_signers) {
           context_.runtime.logger.warn("ignoring the votes of {}: invalid signature",
                                        format_node_id(make_validator_id(signer)));
@@ -121,6 +131,14 @@ void VoteSummer::flush_when_due(const std::shared_ptr<Ballot>& ballot) {
         ballot->is_verifying = false;
         flush_when_due(ballot);
       });
+}
+
+void VoteSummer::send_sum(const Ballot& ballot, VoteSum sum) {
+  record_trace_event("votes_aggregated", get_trace_key(sum.digest.bytes), sum.signers.size());
+  vote_count_ += sum.signers.size();
+  const SharedBytes message = encode_consensus_message(std::move(sum));
+  for (const NodeId collector : std::span(ballot.collectors).first(ballot.is_open ? ballot.collectors.size() : 1))
+    context_.links.send(collector, message);
 }
 
 void VoteSummer::add_status(NodeStatus& status) const {

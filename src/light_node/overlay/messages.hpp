@@ -41,12 +41,14 @@ struct VoteBatch {
   bool is_provisional = false;
 };
 
-/// From an aggregator to the collectors: verified signatures of validators that are in none of its earlier sums.
+/// From an aggregator to the collectors: signatures of validators that are in none of its earlier sums.
 struct VoteSum {
   Hash digest;
   /// Validator indexes.
   std::vector<uint16_t> signers;
   BlsUncompressedSignature signature;
+  /// Only a verified sum that is invalid makes its aggregator faulty.
+  bool is_verified = false;
 };
 static_assert(member_count_max <= UINT16_MAX);
 
@@ -56,6 +58,8 @@ struct AggregationFaults {
   SignerSet excluded_voters;
   /// Indexes of the aggregators that validators should leave.
   std::vector<uint32_t> faulty_aggregators;
+  /// An unverified sum was invalid, so the aggregators must verify the votes.
+  bool requires_verification = false;
 
   bool operator==(const AggregationFaults&) const = default;
 };

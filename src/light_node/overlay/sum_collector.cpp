@@ -1,7 +1,6 @@
 #include "overlay/sum_collector.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "overlay/vote_sum.hpp"
 
@@ -46,10 +45,10 @@ Status SumCollector::add_sum(uint32_t aggregator_index, VoteSum sum) {
     return make_error("vote_sum_invalid", "sum has {} signers, expected one or more distinct validators",
                       sum.signers.size());
   }
+  if (is_refused(aggregator_index, sum)) return {};
   sampler_.add_sum(aggregator_index, sum);
   const auto entry = ballots_.find(sum.digest);
-  if (entry == ballots_.end() || entry->second.has_quorum || is_faulty(aggregator_index) ||
-      contains_any(faults_.excluded_voters, sum)) {
+  if (entry == ballots_.end() || entry->second.has_quorum || contains_any(faults_.excluded_voters, sum)) {
     return {};
   }
   Ballot& ballot = entry->second;
@@ -72,6 +71,10 @@ Status SumCollector::add_sum(uint32_t aggregator_index, VoteSum sum) {
 
 bool SumCollector::is_faulty(uint32_t aggregator_index) const {
   return std::ranges::count(faults_.faulty_aggregators, aggregator_index) != 0;
+}
+
+bool SumCollector::is_refused(uint32_t aggregator_index, const VoteSum& sum) const {
+  return is_faulty(aggregator_index) || (faults_.requires_verification && !sum.is_verified);
 }
 
 void SumCollector::accept_sum(Ballot& ballot, std::shared_ptr<const ReceivedSum> received) const {
@@ -98,6 +101,9 @@ void SumCollector::check_quorum(const Hash& digest, Ballot& ballot) {
         return verify_quorum_signature(chain, digest, aggregate) ? std::optional(aggregate) : std::nullopt;
       },
       [this, digest, sums = ballot.sums](const std::optional<AggregateSignature>& quorum) {
+        // An audit of unverified sums would take a pairing check for each, and blame nobody.
+        if (!quorum && std::ranges::any_of(sums, [](const auto& received) { return !received->sum.is_verified; }))
+          return require_verification();
         if (!quorum) return audit_sums(sums);
         const auto entry = ballots_.find(digest);
         if (entry == ballots_.end() || std::exchange(entry->second.has_quorum, true)) return;
@@ -115,17 +121,24 @@ void SumCollector::audit_sums(SumList sums) {
   run_job(
       dependencies_.crypto_queue,
       [&chain = dependencies_.chain, sums] {
-        std::set<uint32_t> indexes;
+        // The first of each aggregator.
+        std::map<uint32_t, SumList::value_type> invalid_sums;
         for (const auto& received : sums) {
-          if (!indexes.contains(received->aggregator_index) && !verify_vote_sum(chain, received->sum))
-            indexes.insert(received->aggregator_index);
+          if (!invalid_sums.contains(received->aggregator_index) && !verify_vote_sum(chain, received->sum))
+            invalid_sums.emplace(received->aggregator_index, received);
         }
-        return indexes;
+        return invalid_sums;
       },
-      [this, sums](const std::set<uint32_t>& invalid_indexes) {
+      [this, sums](const std::map<uint32_t, SumList::value_type>& invalid_sums) {
         --audit_count_;
-        if (invalid_indexes.empty()) exclude_common_signers(sums);
-        for (const uint32_t index : invalid_indexes) ignore_aggregator(index);
+        if (invalid_sums.empty()) exclude_common_signers(sums);
+        for (const auto& [index, received] : invalid_sums) {
+          if (received->sum.is_verified) {
+            ignore_aggregator(index);
+          } else {
+            require_verification();
+          }
+        }
       });
 }
 
@@ -152,15 +165,26 @@ void SumCollector::ignore_aggregator(uint32_t aggregator_index) {
                                     format_node_id(make_aggregator_id(aggregator_index)));
   faults_.faulty_aggregators.push_back(aggregator_index);
   note_fault();
+  remove_refused_sums();
+}
+
+void SumCollector::remove_refused_sums() {
   for (auto& [digest, ballot] : ballots_) {
     if (ballot.has_quorum) continue;
     const Ballot previous = std::exchange(
         ballot, {.signers = SignerSet::create_empty(dependencies_.chain.voting_keys.size()), .is_own = ballot.is_own});
     for (const auto& received : previous.sums) {
-      if (received->aggregator_index != aggregator_index) accept_sum(ballot, received);
+      if (!is_refused(received->aggregator_index, received->sum)) accept_sum(ballot, received);
     }
     check_quorum(digest, ballot);
   }
+}
+
+void SumCollector::require_verification() {
+  if (std::exchange(faults_.requires_verification, true)) return;
+  dependencies_.runtime.logger.warn("an unverified sum of votes is invalid: requiring verified sums");
+  note_fault();
+  remove_refused_sums();
 }
 
 void SumCollector::note_fault() {

@@ -10,9 +10,10 @@ namespace proofledger {
 
 /// Assembles a collector's quorums from the sums of aggregators, and verifies only the total.
 ///
-/// An invalid total or an overlap of two sums causes an *audit* of those sums. It always removes a cause: either a sum
-/// is invalid and its aggregator is ignored, or both are valid, and the validators that voted through two aggregators
-/// are excluded. The relays carry the same votes, and complete the ballots meanwhile.
+/// An invalid total or an overlap of two sums causes an *audit* of those sums. It always removes a cause: an
+/// unverified sum is invalid and verification is required, or a verified one is and its aggregator is ignored, or both
+/// are valid, and the validators that voted through two aggregators are excluded. The relays complete the ballots
+/// meanwhile.
 class SumCollector {
  public:
   struct Dependencies {
@@ -60,15 +61,19 @@ class SumCollector {
   };
 
   bool is_faulty(uint32_t aggregator_index) const;
+  bool is_refused(uint32_t aggregator_index, const VoteSum& sum) const;
   void accept_sum(Ballot& ballot, std::shared_ptr<const ReceivedSum> received) const;
   void check_quorum(const Hash& digest, Ballot& ballot);
   void audit_sums(SumList sums);
   void exclude_common_signers(const SumList& sums);
   void ignore_aggregator(uint32_t aggregator_index);
+  void require_verification();
+  /// Removes the sums that the faults exclude from the ballots without a quorum.
+  void remove_refused_sums();
   void note_fault();
 
   Dependencies dependencies_;
-  SumSampler sampler_{dependencies_.runtime, dependencies_.chain};
+  SumSampler sampler_{dependencies_.runtime, dependencies_.chain, [this] { require_verification(); }};
   std::map<Hash, Ballot> ballots_;
   AggregationFaults faults_;
   std::optional<TimePoint> fault_expiry_time_;

@@ -50,6 +50,7 @@ void SumSampler::add_sum(uint32_t aggregator_index, const VoteSum& sum) {
   for (const uint16_t signer : sum.signers)
     total.delay_codes[signer] = static_cast<uint8_t>(std::min<int64_t>(1 + unit_count, delay_code_max));
   total.signature.add(*signature);
+  total.is_verified = total.is_verified && sum.is_verified;
 }
 
 void SumSampler::finish_sample() {
@@ -58,12 +59,15 @@ void SumSampler::finish_sample() {
   if (check_queue_ == nullptr) check_queue_ = &runtime_.scheduler.create_job_queue("sum-sample", 1);
   run_job(
       *check_queue_,
-      [&chain = chain_, digest = std::exchange(digest_, std::nullopt).value(), totals = std::exchange(totals_, {})] {
+      [&chain = chain_, digest = std::exchange(digest_, std::nullopt).value(),
+       totals = std::exchange(totals_, {})]() -> std::optional<SumSample> {
         SumSample sample{digest, Bytes(compute_sample_size(chain.voting_keys.size()))};
         for (const auto& [aggregator_index, total] : totals) {
           const auto signers = std::views::keys(total.delay_codes);
-          if (!verify_vote_sum(chain, {digest, {signers.begin(), signers.end()}, total.signature.serialize()}))
-            continue;
+          if (!verify_vote_sum(chain, {digest, {signers.begin(), signers.end()}, total.signature.serialize()})) {
+            if (total.is_verified) continue;
+            return std::nullopt;
+          }
           for (const auto& [signer, code] : total.delay_codes) {
             if (!find_vote_delay(sample, signer))
               sample.delays[signer / 2] |= static_cast<uint8_t>(code << (signer % 2 * 4));
@@ -71,7 +75,10 @@ void SumSampler::finish_sample() {
         }
         return sample;
       },
-      [this](SumSample sample) { sample_ = std::move(sample); });
+      [this](std::optional<SumSample> sample) {
+        if (!sample) on_invalid_unverified_sum_();
+        sample_ = std::move(sample);
+      });
 }
 
 }  // namespace proofledger

@@ -24,7 +24,9 @@ Duration compute_median_delay(const SumSample& sample);
 /// journal/decisions/network/aggregators.md.
 class SumSampler {
  public:
-  SumSampler(const Runtime& runtime, const ChainContext& chain) : runtime_(runtime), chain_(chain) {}
+  /// `on_invalid_unverified_sum` replaces a sample in which one invalid vote may have hidden the valid ones.
+  SumSampler(const Runtime& runtime, const ChainContext& chain, Callback on_invalid_unverified_sum)
+      : runtime_(runtime), chain_(chain), on_invalid_unverified_sum_(std::move(on_invalid_unverified_sum)) {}
 
   void note_ballot(const Hash& digest);
   /// The signers of `sum` must be distinct validators.
@@ -38,12 +40,14 @@ class SumSampler {
     /// By signer, as in SumSample::delays.
     std::map<uint16_t, uint8_t> delay_codes;
     BlsSignatureSum signature;
+    bool is_verified = true;
   };
 
   void finish_sample();
 
   Runtime runtime_;
   const ChainContext& chain_;
+  Callback on_invalid_unverified_sum_;
   JobQueue* check_queue_ = nullptr;
   TimePoint next_start_time_ = TimePoint::min();
   /// Of the ballot whose sums are being recorded.

@@ -173,6 +173,30 @@ TEST_F(AggregatorTest, InvalidVotesAreNotBlamedOnAggregators) {
   EXPECT_GE(penalty_count, 10);
 }
 
+// The slow validator is in no quorum, so only the leader's samples contain its invalid votes.
+TEST_F(AggregatorTest, LateInvalidVotesMakeAggregatorsVerifyAndNobodyLeave) {
+  bool has_verified_sum = false;
+  cluster.run_for(2s);
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (!is_consensus_message<VoteSum>(message)) return;
+    has_verified_sum |= decode_alternative<ConsensusMessage, VoteSum>(*message.bytes).value().is_verified;
+  });
+  cluster.run_for(2s);
+  EXPECT_FALSE(has_verified_sum);
+
+  get_validator(10).host.settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
+    return queue_name == "voting-record" ? 100ms : duration;
+  };
+  get_validator(10).restart("corrupt-votes");
+  cluster.wait_until("the aggregators verify", [&] { return has_verified_sum; }, 20s);
+  cluster.run_for(5s);
+  expect_aggregated_rounds();
+  EXPECT_EQ(cluster.get_leader().get_number("faulty_aggregator_count"), 0);
+  // Only the faulty validator may have left.
+  for (uint32_t index = 0; index < 4; ++index)
+    EXPECT_GE(get_aggregator(index).get_number("subscriber_count"), validator_count / 4 - 1) << index;
+}
+
 TEST_F(AggregatorTest, ValidatorsThatVoteThroughEveryAggregatorAreExcluded) {
   SignerSet excluded_voters;
   cluster.get_network().add_observer([&](const SentMessage& message) {
