@@ -30,7 +30,7 @@ set(client_module_directories "")
 add_module_group(foundations base crypto runtime)
 add_module_group(light_node chain proof storage membership overlay consensus net files node validator aggregator)
 add_module_group(state_machine ids ledger ordering execution api)
-add_module_group(full_node history availability objects recovery backup prover proving
+add_module_group(full_node leadership history availability objects recovery backup prover proving
   access sessions queries admission ingress http_api diagnosis explorer replication producer replica)
 add_module_group(clients client xml csv iso20022 wallet stream webhook payout)
 add_module_group(tools bench deployment audit governance import cli)

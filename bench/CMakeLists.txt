@@ -23,7 +23,7 @@ target_link_libraries(validator_benchmark PRIVATE benchmark::benchmark_main proo
 
 add_executable(fan_out_benchmark fan_out_benchmark.cpp ${PROJECT_SOURCE_DIR}/tests/validator/fake_producer.cpp)
 target_link_libraries(fan_out_benchmark PRIVATE
-  fast_crypto proofledger_aggregator proofledger_validator simulator test_support CLI11::CLI11)
+  fast_crypto proofledger_aggregator proofledger_leadership proofledger_validator simulator test_support CLI11::CLI11)
 
 add_executable(signature_benchmark signature_benchmark.cpp)
 target_link_libraries(signature_benchmark PRIVATE benchmark::benchmark_main proofledger_crypto)

@@ -1,4 +1,4 @@
-/* The holders' acknowledgements (src/light_node/consensus/acknowledger.cpp). The validators sign everything, as if all
+/* The holders' acknowledgements (src/full_node/leadership/acknowledger.cpp). The validators sign everything, as if all
  * had been rolled back, so every Join is endorsed. Honest leaders use a certificate only with enough acknowledgements.
  * A leader commits one of two conflicting blocks, and keeps it for its view. Defining a NO_ macro removes one rule. */
 

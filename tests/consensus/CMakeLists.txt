@@ -1,1 +1,1 @@
-add_module_tests(consensus proofledger_consensus proofledger_net simulator test_support)
+add_module_tests(consensus proofledger_leadership proofledger_net simulator test_support)

@@ -1,4 +1,4 @@
-#include "consensus/acknowledgement_table.hpp"
+#include "leadership/acknowledgement_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "consensus/pacemaker.hpp"
+#include "leadership/pacemaker.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "consensus/pacemaker.hpp"
+#include "leadership/pacemaker.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {

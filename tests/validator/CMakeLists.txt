@@ -1,1 +1,1 @@
-add_module_tests(validator proofledger_validator simulator test_support)
+add_module_tests(validator proofledger_leadership proofledger_validator simulator test_support)

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "consensus/producer_consensus.hpp"
+#include "leadership/producer_consensus.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {

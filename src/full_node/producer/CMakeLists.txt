@@ -1,4 +1,4 @@
-add_module(producer proofledger_availability proofledger_consensus proofledger_ingress proofledger_node proofledger_proving
+add_module(producer proofledger_availability proofledger_leadership proofledger_ingress proofledger_node proofledger_proving
   proofledger_explorer proofledger_http_api proofledger_objects proofledger_replication)
 
 add_executable(proofledger-producer main.cpp)

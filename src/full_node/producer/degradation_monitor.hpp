@@ -1,7 +1,7 @@
 #pragma once
 
 #include "availability/peer_table.hpp"
-#include "consensus/leader_preference.hpp"
+#include "leadership/leader_preference.hpp"
 
 namespace proofledger {
 

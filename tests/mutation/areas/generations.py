@@ -18,7 +18,7 @@ MUTATIONS = [
              "evidence, record_.custody_generation_min)", "evidence, 0)", [OLD_CUSTODY]),
     Mutation("generation-prefers-a-lock-proof", GUARD, "key.height < dependencies_.find_committed_height()",
              "key.height < dependencies_.find_locked_height()", [OLD_CUSTODY]),
-    Mutation("generation-keeps-a-conflicting-lock", "src/light_node/consensus/producer_engine.cpp",
+    Mutation("generation-keeps-a-conflicting-lock", "src/full_node/leadership/producer_engine.cpp",
              "acknowledger_.enter_generation(*lossy_recovery_);", "", [OLD_CUSTODY]),
     Mutation("generation-forgotten-at-a-start", GUARD, "operation_(file_.read_value())", "operation_(std::nullopt)",
              [make_scenario("GenerationScenarioTest.PowerLossOfAllHoldersAfterTheRecoveryKeepsTheInterval")]),

@@ -1,4 +1,4 @@
-#include "consensus/evidence_file.hpp"
+#include "leadership/evidence_file.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 
 namespace proofledger {

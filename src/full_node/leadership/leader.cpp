@@ -1,4 +1,4 @@
-#include "consensus/leader.hpp"
+#include "leadership/leader.hpp"
 
 #include <algorithm>
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "consensus/follower.hpp"
-#include "consensus/producer_consensus.hpp"
+#include "leadership/producer_consensus.hpp"
 
 namespace proofledger {
 

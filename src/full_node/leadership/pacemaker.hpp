@@ -4,8 +4,8 @@
 #include <set>
 
 #include "consensus/consensus_context.hpp"
-#include "consensus/leader_preference.hpp"
 #include "consensus/view_limiter.hpp"
+#include "leadership/leader_preference.hpp"
 
 namespace proofledger {
 

@@ -1,4 +1,4 @@
-#include "consensus/evidence_file.hpp"
+#include "leadership/evidence_file.hpp"
 
 #include "base/codec.hpp"
 

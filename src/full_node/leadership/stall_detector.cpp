@@ -1,4 +1,4 @@
-#include "consensus/stall_detector.hpp"
+#include "leadership/stall_detector.hpp"
 
 namespace proofledger {
 namespace {

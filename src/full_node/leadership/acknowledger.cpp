@@ -1,4 +1,4 @@
-#include "consensus/acknowledger.hpp"
+#include "leadership/acknowledger.hpp"
 
 namespace proofledger {
 

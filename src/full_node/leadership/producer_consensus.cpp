@@ -1,7 +1,7 @@
-#include "consensus/producer_consensus.hpp"
+#include "leadership/producer_consensus.hpp"
 
 #include "consensus/epoch_switch.hpp"
-#include "consensus/producer_engine.hpp"
+#include "leadership/producer_engine.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {

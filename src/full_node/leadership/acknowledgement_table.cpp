@@ -1,4 +1,4 @@
-#include "consensus/acknowledgement_table.hpp"
+#include "leadership/acknowledgement_table.hpp"
 
 #include <algorithm>
 
@@ -8,9 +8,8 @@ namespace proofledger {
 
 Status AcknowledgementTable::set_acknowledgement(uint32_t holder_index, Acknowledgement acknowledgement) {
   if (acknowledgement.digests.size() > acknowledged_ballot_count_max) {
-    return make_error(ErrorCode::from_name("acknowledgement_invalid"),
-                      "acknowledgement has {} digests, expected at most {}", acknowledgement.digests.size(),
-                      acknowledged_ballot_count_max);
+    return make_error("acknowledgement_invalid", "acknowledgement has {} digests, expected at most {}",
+                      acknowledgement.digests.size(), acknowledged_ballot_count_max);
   }
   acknowledgements_[holder_index] = std::move(acknowledgement);
   return {};

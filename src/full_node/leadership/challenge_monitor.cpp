@@ -1,4 +1,4 @@
-#include "consensus/challenge_monitor.hpp"
+#include "leadership/challenge_monitor.hpp"
 
 #include <algorithm>
 

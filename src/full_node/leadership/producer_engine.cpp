@@ -1,13 +1,13 @@
-#include "consensus/producer_engine.hpp"
+#include "leadership/producer_engine.hpp"
 
 #include "chain/stake_margin.hpp"
-#include "consensus/acknowledgement_table.hpp"
-#include "consensus/acknowledger.hpp"
-#include "consensus/challenge_monitor.hpp"
-#include "consensus/evidence_file.hpp"
-#include "consensus/leader.hpp"
-#include "consensus/pacemaker.hpp"
-#include "consensus/stall_detector.hpp"
+#include "leadership/acknowledgement_table.hpp"
+#include "leadership/acknowledger.hpp"
+#include "leadership/challenge_monitor.hpp"
+#include "leadership/evidence_file.hpp"
+#include "leadership/leader.hpp"
+#include "leadership/pacemaker.hpp"
+#include "leadership/stall_detector.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {

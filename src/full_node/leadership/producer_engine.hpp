@@ -2,8 +2,8 @@
 
 #include "consensus/consensus_context.hpp"
 #include "consensus/consensus_engine.hpp"
-#include "consensus/producer_consensus.hpp"
 #include "consensus/voting_record.hpp"
+#include "leadership/producer_consensus.hpp"
 
 namespace proofledger {
 

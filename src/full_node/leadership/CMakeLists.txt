@@ -1,0 +1,1 @@
+add_module(leadership proofledger_consensus)
