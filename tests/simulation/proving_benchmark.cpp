@@ -87,6 +87,7 @@ struct ProverTime {
 
 TestChainOptions make_chain_options(const ProvingBenchmarkOptions& options) {
   ProofProfile profile = find_proof_profile(options.profile_name).value();
+  if (options.transfer_cpu_us != 0) profile.transfer_cpu_us = options.transfer_cpu_us;
   profile.transfer_cpu_us *= options.scale;
   TestChainOptions chain{
       .producer_count = producer_count, .prover_count = options.prover_count, .proof_profile = profile};
@@ -160,8 +161,11 @@ class ProvingBenchmark {
       return std::all_of(members_.begin(), members_.begin() + producer_count,
                          [](const ClusterMember& member) { return member.get_status().is_ready; });
     });
-    shared_hosts_.emplace(simulator_, options_.hosts, options_.seed, options_.scale,
-                          static_cast<uint32_t>(options_.transfers_per_second * options_.producer.block_interval / 1s));
+    shared_hosts_.emplace(simulator_, options_.hosts, options_.seed,
+                          SharedHosts::Sizes{.scale = options_.scale,
+                                             .block_size = static_cast<uint32_t>(options_.transfers_per_second *
+                                                                                 options_.producer.block_interval / 1s),
+                                             .core_count = options_.prover_thread_count});
     client_rate_ = static_cast<double>(options_.transfers_per_second) / options_.scale / producer_count;
     run_for(options_.warm_up_duration);
     const size_t first_index = samples_.size() - 1;

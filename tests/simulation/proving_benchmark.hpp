@@ -47,6 +47,8 @@ struct ProvingBenchmarkOptions {
   /// A slow prover is slow from the start. Other faults begin after a quarter of `duration`.
   ProvingFault fault = ProvingFault::none;
   std::string profile_name = "reference";
+  /// Replaces the profile's cost of a transfer, unless it is 0.
+  uint32_t transfer_cpu_us = 0;
   /// Mean one-way latency of a validator's links. 100 ms gives about the vote round of 4,000 home validators.
   Duration validator_latency = 40ms;
   /// Makes the leader pace proofs as it does for 4,000 validators.

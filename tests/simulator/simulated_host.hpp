@@ -29,6 +29,8 @@ struct HostSettings {
   double cpu_slowdown = 1;
   /// If set, it returns the time of a job of the named queue, in place of `duration`.
   std::function<Duration(std::string_view queue_name, Duration duration)> adjust_job_duration;
+  /// If set, it lets the time of each job elapse, and then calls `on_elapsed`. The job may have to share a core.
+  std::function<void(std::string_view queue_name, Duration duration, Callback on_elapsed)> occupy_core;
   /// Whether signature_cpu_time lengthens jobs.
   bool charges_signatures = false;
   Duration wall_clock_offset{};

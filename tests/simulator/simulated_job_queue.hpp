@@ -36,11 +36,16 @@ class SimulatedJobQueue final : public JobQueue {
   void run_work(Job job) {
     Duration duration = host_.run_job_work(job.work);
     if (host_.settings.adjust_job_duration) duration = host_.settings.adjust_job_duration(name_, duration);
-    host_.schedule(duration, [this, on_done = std::move(job.on_done)] {
+    Callback finish_job = [this, on_done = std::move(job.on_done)] {
       ++idle_thread_count_;
       start_next_job();
       if (on_done) on_done();
-    });
+    };
+    if (!host_.settings.occupy_core) return host_.schedule(duration, std::move(finish_job));
+    // The host owns the callback, so that the end of the process discards it.
+    const uint64_t callback_id = host_.next_callback_id_++;
+    host_.callbacks_.emplace(callback_id, std::move(finish_job));
+    host_.settings.occupy_core(name_, duration, [&host = host_, callback_id] { host.run_callback(callback_id); });
   }
 
   SimulatedHost& host_;

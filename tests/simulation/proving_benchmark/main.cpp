@@ -51,6 +51,7 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--fault", fault_name, "Fault to inject")->check(CLI::IsMember(faults));
   app.add_option("--profile", options.profile_name, "Proof profile")
       ->check(CLI::IsMember({"dev", "reference", "stark", "whir"}));
+  app.add_option("--transfer-cpu-us", options.transfer_cpu_us, "Cost of a transfer; 0 is that of the profile");
   app.add_option("--validator-latency-ms", validator_latency_ms, "One-way latency of validators")
       ->check(CLI::Range(10, 1000));
   app.add_flag("--relays", options.has_relays, "Pace proofs as for 4,000 validators");
