@@ -7,6 +7,10 @@ namespace {
 
 /// A holder accepts this many times a lane's own limit from it, because it may execute later than the sender does.
 constexpr size_t pooled_backlog_factor = 4;
+
+size_t compute_lane_backlog_max(uint64_t tail_size_max, size_t lane_count) {
+  return std::clamp<size_t>(tail_size_max / lane_count, 1, block_transaction_count_max);
+}
 /// It keeps this many manifests of a sender whose view has not started here.
 constexpr size_t early_order_count_max = 16;
 
@@ -37,8 +41,7 @@ Sequencer::Sequencer(const Dependencies& dependencies)
       stage_timer_(dependencies.stage_timer),
       removes_needed_copies_(dependencies.removes_needed_copies),
       lane_backlog_max_(
-          std::clamp<size_t>(compute_tail_size_max(dependencies.settings) / holder_context_.peers.get_count(), 1,
-                             block_transaction_count_max)),
+          compute_lane_backlog_max(compute_tail_size_max(dependencies.settings), holder_context_.peers.get_count())),
       recovered_blocks_(make_key_set(list_unfinalized_blocks(replica_.get_stores()))),
       fence_({.context = holder_context_,
               .epochs = *replica_.get_stores().epochs,
@@ -51,7 +54,12 @@ Sequencer::Sequencer(const Dependencies& dependencies)
                  .pool = pool_,
                  .evidence_store = evidence_store_,
                  .fence = fence_,
-                 .pooled_transaction_count_max = pooled_backlog_factor * lane_backlog_max_,
+                 .pooled_transaction_count_max =
+                     pooled_backlog_factor *
+                     compute_lane_backlog_max(
+                         compute_tail_size_max(dependencies.settings, holder_context_.chain->genesis.proof_profile,
+                                               /*prover_thread_counts=*/{UINT32_MAX}),
+                         holder_context_.peers.get_count()),
                  .relayed_batch_size_min = dependencies.settings.relayed_batch_size_min,
                  .on_block_response =
                      [this](const Manifest& manifest, const std::vector<BatchPtr>& batches) {
@@ -340,6 +348,7 @@ void Sequencer::update_tail_limit() {
                          [&](uint32_t index) { return holder_context_.peers.get_status(index).prover_thread_count; });
   context_.tail_size_max =
       compute_tail_size_max(context_.settings, holder_context_.chain->genesis.proof_profile, std::move(thread_counts));
+  lane_backlog_max_ = compute_lane_backlog_max(context_.tail_size_max, holder_context_.peers.get_count());
 }
 
 void Sequencer::update_credits(Height available_height, Height proven_height) {

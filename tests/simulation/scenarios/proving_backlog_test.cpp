@@ -1,7 +1,6 @@
 #include "faults/forwarding_transport.hpp"
 #include "proving/messages.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -132,9 +131,7 @@ TEST(ProvingBacklogTest, TailGrowsWithSlowProofsUpToTheMemoryBudget) {
 }
 
 TEST(ProvingBacklogTest, TailGrowsWithSlowProofsOnTheDefaultThreads) {
-  const uint64_t peak_tail_size = measure_peak_tail_size({});
-  expect_known_failure("with the default prover threads, the tail stays at derived_tail_size_min under overload",
-                       [&] { EXPECT_GT(peak_tail_size, 500); });
+  EXPECT_GT(measure_peak_tail_size({}), 500);
 }
 
 TEST(ProvingBacklogTest, LargeProofsOnSlowRelayLinksCauseNoViewChange) {
