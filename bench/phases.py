@@ -73,7 +73,7 @@ PHASES = (
           idle_category="protocol", work_event="lease_started"),
     Phase("State committed", "producer", "state_committed", after=("block_executed",), queues=("commit",)),
     Phase("First witness received", "prover", "witness_received", work_event="witness_received"),
-    Phase("Segments proven", "prover", "segment_proven", after=("witness_received",), queues=("prove",),
+    Phase("Segments proven", "prover", "segment_proven", after=("witness_received",), queues=("prove", "prove-segment"),
           idle_category="protocol", work_event="witness_received"),
     Phase("Lease proven", "producer", "lease_proven", after=("result_verified",), queues=("prover-results",),
           work_event="lease_started"),

@@ -12,7 +12,7 @@ using testing::Pair;
 
 class LeaseSchedulerTest : public ProvingFixture {
  protected:
-  LeaseSchedulerTest() {
+  explicit LeaseSchedulerTest(uint32_t count = 4) : ProvingFixture(count) {
     for (uint32_t index = 0; index < peers.get_count(); ++index)
       peers.set_status(index, {.view = 1, .prover_thread_count = 16});
   }
@@ -76,7 +76,7 @@ TEST_F(LeaseSchedulerTest, SpreadsEachBlockAsOneWave) {
 }
 
 TEST_F(LeaseSchedulerTest, SizesLeasesByThePaceOfTheirLessees) {
-  table.handle_announcement(2, 0, /*pace_percent=*/200);
+  table.handle_announcement(2, 0, 0, {.pace_percent = 200});
   ASSERT_EQ(schedule_block(56 * 40).size(), 4);
   for (const Lease& lease : leases) EXPECT_EQ(lease.segment_size, lease.producer_index == 2 ? 20 : 40);
 }
@@ -146,6 +146,80 @@ TEST_F(LeaseSchedulerTest, PrefersAProducerThatHasStoredTheRecentBlocks) {
   scheduler.update(5);
   ASSERT_EQ(leases.size(), 1);
   EXPECT_EQ(leases.front().producer_index, 2);
+}
+
+TEST_F(LeaseSchedulerTest, SpreadsCheapProofsOverAllLesseesBeforeItFillsTheirSlots) {
+  costs = CostModel({.transfer_cpu_us = 20, .merged_child_cpu_us = 2000}, 0, 4);
+  EXPECT_THAT(schedule_block(12 * 640), ElementsAre(Pair(0, 3), Pair(1, 3), Pair(2, 3), Pair(3, 3)));
+}
+
+TEST_F(LeaseSchedulerTest, LeasesNoBlockFromWhichARepeatWouldRewindTooFar) {
+  costs = CostModel({.transfer_cpu_us = 1}, 0, 4);
+  ASSERT_FALSE(schedule_block(1).empty());
+  const std::vector<Transaction> transactions(4000, {.operation = AtomicTransfer{.legs = std::vector<Leg>(16)}});
+  while (pipeline.count_transactions() * rewind_cost <= rewind_wait_max) {
+    append_batches({hash_batch({.transactions = transactions})});
+    const Height height = pipeline.get_executed_height();
+    proofs.publish_proof(make_proof(get_boundary(height - 1), get_boundary(height)));
+  }
+  EXPECT_THAT(schedule_block(1), testing::IsEmpty());
+  scheduler.update(pipeline.get_executed_height() - 1);
+  EXPECT_EQ(leases.size(), 1);
+}
+
+TEST_F(LeaseSchedulerTest, ReportedQueueShrinksTheNextLease) {
+  schedule_block(64 * 30);
+  const Lease first = leases.at(2);
+  simulator.run_for(50ms);
+  table.handle_announcement(first.producer_index, 1, first.range.begin, {.pace_percent = 100, .queue_ms = 30});
+  ASSERT_EQ(schedule_block(64 * 30).size(), 4);
+  for (const Lease& lease : leases) EXPECT_EQ(lease.segment_size < 25, lease.producer_index == first.producer_index);
+}
+
+/// Producers 1 and 5 share a failure domain.
+class LendingTest : public LeaseSchedulerTest {
+ protected:
+  LendingTest() : LeaseSchedulerTest(8) {}
+
+  /// Leases a block, which producer 1 commits `delay` after the others. Returns the next lease for its provers.
+  Lease measure_delay(Duration delay) {
+    schedule_block(128 * 30);
+    for (const uint32_t index : {0, 2, 3, 4, 5, 6, 7}) scheduler.handle_commit_report(index, 1);
+    simulator.run_for(delay);
+    scheduler.handle_commit_report(1, 1);
+    simulator.run_for(50ms - delay);
+    schedule_block(128 * 30);
+    return find_lease_for_provers(1);
+  }
+
+  Lease find_lease_for_provers(uint32_t owner_index) const {
+    const auto lease = std::ranges::find_if(
+        leases, [&](const Lease& other) { return other.get_owner_index() == owner_index && !other.is_probe; });
+    return lease == leases.end() ? Lease() : *lease;
+  }
+};
+
+TEST_F(LendingTest, ProducerKeepsItsProversDespiteASmallDelay) {
+  EXPECT_EQ(measure_delay(2ms).producer_index, 1);
+}
+
+TEST_F(LendingTest, ProversOfASlowProducerGetAFullShareFromItsNeighbor) {
+  const Lease lease = measure_delay(20ms);
+  EXPECT_EQ(lease.producer_index, 5);
+  EXPECT_EQ(lease.range.get_size(), 16 * 30);
+  EXPECT_EQ(find_lease_for_provers(5).producer_index, 5);
+}
+
+TEST_F(LendingTest, OverdueLeaseMakesOnlyItsBorrowerLate) {
+  table.add_lease(append_block(400)->block->get_key(),
+                  {.range = {0, 400}, .producer_index = 5, .segment_size = 25, .lender_index = 1});
+  run_for(200ms);
+  EXPECT_TRUE(table.get_lessees().is_late(5));
+  EXPECT_FALSE(table.get_lessees().is_late(1));
+
+  schedule_block(128 * 30);
+  for (const Lease& lease : leases) EXPECT_EQ(lease.producer_index == 5, lease.is_probe);
+  EXPECT_EQ(find_lease_for_provers(5).producer_index, 1);
 }
 
 class SlowLesseeTest : public LeaseSchedulerTest {

@@ -17,7 +17,8 @@ class LeaseWorkerTest : public ProvingFixture {
   }
 
   const Lease lease{.range = {0, 1}, .producer_index = 0, .segment_size = 1};
-  LeaseWorker worker{proving, [](const OrderedBlockPtr&, const ProofRange&) {}, [](Height) {}};
+  LeaseWorker worker{proving, [](const OrderedBlockPtr&, const ProofRange&) {},
+                     [](Height, uint32_t, const ProverReport&) {}};
 };
 
 TEST_F(LeaseWorkerTest, KeepsALeaseThatArrivesWhileAnotherForkIsExecuted) {

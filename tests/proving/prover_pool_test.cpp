@@ -116,6 +116,33 @@ TEST_F(ProverPoolOfEightProducersTest, SendsAMergeToAnotherProverOfItsDomainIfWi
   EXPECT_EQ(take_job_ids(4).size(), 1);
 }
 
+TEST_F(ProverPoolOfEightProducersTest, SendsAMergeToTheFastestProverOfItsDomain) {
+  for (const uint32_t index : {1, 4}) peers.set_status(index, {});
+  submit_jobs(1);
+  ASSERT_EQ(answer_jobs(0, /*pace_percent=*/130), 1);
+  const Proof proof = make_proof(make_boundary_checkpoint(genesis_header), make_boundary_checkpoint(genesis_header));
+  pool.merge_proofs(2, {proof, proof}, [](const Result<Proof>&) {});
+  EXPECT_EQ(take_job_ids(4).size(), 1);
+}
+
+TEST_F(ProverPoolOfEightProducersTest, PlansALeaseOfOneJobForTheProverOfItsLender) {
+  peers.set_status(1, {});
+  peers.set_status(4, {.prover_thread_count = 2 * thread_count});
+  pool.handle_tick();
+  EXPECT_THAT(list_fields(pool.plan_jobs(2, 30, 4), &JobPlan::prover_index), ElementsAre(4));
+  // Half of the threads that the lender offers are not connected here.
+  EXPECT_EQ(pool.compute_report(4).pace_percent, 200);
+
+  pool.handle_disconnect(4);
+  EXPECT_THAT(list_fields(pool.plan_jobs(2, 30, 4), &JobPlan::prover_index), ElementsAre(0));
+}
+
+TEST_F(ProverPoolTest, MakesEachSegmentAJobIfASplitWouldTakeAsLongAsTheProof) {
+  costs = CostModel({.transfer_cpu_us = 20, .merged_child_cpu_us = 2000}, 0, 4);
+  run_for(2ms);
+  EXPECT_THAT(list_fields(pool.plan_jobs(3, 640, 0), &JobPlan::segment_count), ElementsAre(1, 1, 1));
+}
+
 TEST_F(ProverPoolOfEightProducersTest, TakesOverAProverOfItsFailureDomainBeforeTheHomesSuccessorDoes) {
   for (const uint32_t index : {1, 4, 5}) peers.set_status(index, {});
   pool.handle_tick();
@@ -199,8 +226,8 @@ TEST_F(ProverPoolTest, BelievesOnlyARejectionThatASecondProverConfirms) {
 TEST_F(ProverPoolTest, PlansJobsThatFitOneProverAndOneMessage) {
   receive(4, ProverCapacity{20});
   run_for(2ms);
-  EXPECT_THAT(list_fields(pool.plan_jobs(24, 64), &JobPlan::segment_count), ElementsAre(16, 4, 4));
-  EXPECT_THAT(list_fields(pool.plan_jobs(5, 4096), &JobPlan::segment_count), ElementsAre(2, 2, 1));
+  EXPECT_THAT(list_fields(pool.plan_jobs(24, 64, 0), &JobPlan::segment_count), ElementsAre(16, 4, 4));
+  EXPECT_THAT(list_fields(pool.plan_jobs(5, 4096, 0), &JobPlan::segment_count), ElementsAre(2, 2, 1));
 }
 
 TEST_F(ProverPoolTest, SizesJobsByThePaceOfTheirProvers) {
@@ -208,8 +235,8 @@ TEST_F(ProverPoolTest, SizesJobsByThePaceOfTheirProvers) {
   answer_jobs(0, /*pace_percent=*/200);
   answer_jobs(4);
   run_for(100ms);
-  EXPECT_EQ(pool.compute_pace_percent(), 133);
-  const std::vector<JobPlan> jobs = pool.plan_jobs(8, 30);
+  EXPECT_EQ(pool.compute_report(0).pace_percent, 133);
+  const std::vector<JobPlan> jobs = pool.plan_jobs(8, 30, 0);
   EXPECT_THAT(list_fields(jobs, &JobPlan::prover_index), ElementsAre(4, 0));
   EXPECT_EQ(jobs.at(0).share, 2 * jobs.at(1).share);
 }
@@ -223,16 +250,16 @@ TEST_F(ProverPoolTest, SlowLinkSetsThePaceButASingleStallDoesNot) {
     ASSERT_EQ(answer_jobs(0, 100, job_cost / 1ms), 1);
   };
   for (const Duration link_time : {2ms, 2ms, 60ms, 2ms, 2ms}) run_job(link_time);
-  EXPECT_EQ(pool.compute_pace_percent(), 100);
+  EXPECT_EQ(pool.compute_report(0).pace_percent, 100);
   for (int count = 0; count < 100; ++count) run_job(16ms);
-  EXPECT_NEAR(pool.compute_pace_percent(), 200, 10);
+  EXPECT_NEAR(pool.compute_report(0).pace_percent, 200, 10);
 }
 
 TEST_F(ProverPoolTest, BoundsAReportedPaceByTheMedian) {
   submit_jobs(8);
   answer_jobs(0, /*pace_percent=*/UINT16_MAX);
   answer_jobs(4, /*pace_percent=*/0);
-  EXPECT_EQ(pool.compute_pace_percent(), 160);
+  EXPECT_EQ(pool.compute_report(0).pace_percent, 160);
 }
 
 TEST_F(ProverPoolTest, IgnoresTheResultsOfACancelledTask) {

@@ -9,6 +9,8 @@ namespace proofledger {
 /// Adds a pipeline at the genesis, and the other parts of a ProvingContext.
 class ProvingFixture : public HolderFixture {
  protected:
+  using HolderFixture::HolderFixture;
+
   /// Executes and commits a block of `transaction_count` transfers.
   OrderedBlockPtr append_block(uint32_t transaction_count) {
     std::vector<BatchPtr> batches;

@@ -1,5 +1,6 @@
 #include "prover/daemon.hpp"
 
+#include "base/parallel.hpp"
 #include "node/daemon.hpp"
 #include "prover/prover.hpp"
 
@@ -11,6 +12,8 @@ int run_prover_daemon(int argc, const char* const* argv) {
     options.prover_index = environment.config.self.index;
     options.key_seed = environment.key_seed;
     options.data_directory = environment.config.data_directory;
+    // A prover with fewer threads has spare cores, or shares its host with programs that would then starve it.
+    options.lowers_segment_priority = options.prover.thread_count >= get_core_count();
     return create_prover(runtime, environment.chain, options).map([](std::unique_ptr<Node> prover) {
       return DaemonNode{.node = std::move(prover)};
     });

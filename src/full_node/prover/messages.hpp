@@ -45,6 +45,8 @@ struct JobResult {
   uint16_t pace_percent = 100;
   /// From the arrival of the job to this result.
   uint32_t duration_ms = UINT32_MAX;
+  /// For how long the work that the prover had at the arrival of the job would occupy all its slots.
+  uint32_t queue_ms = 0;
 };
 
 using ProverResponse = std::variant<ProverCapacity, JobResult>;

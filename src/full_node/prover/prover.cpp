@@ -1,7 +1,9 @@
 #include "prover/prover.hpp"
 
 #include <map>
+#include <numeric>
 
+#include "base/thread_priority.hpp"
 #include "ledger/segment_split.hpp"
 #include "membership/epoch_tracker.hpp"
 #include "proof/pace_meter.hpp"
@@ -16,8 +18,10 @@ namespace {
 /// A producer may queue this many bytes, or a few full segments for each slot if that is more.
 constexpr size_t queued_size_min = size_t{128} << 20;
 constexpr size_t queued_size_per_transaction = 4096;
-/// While several producers wait, the home producer gets this many threads for each one of another.
-constexpr uint32_t home_share_factor = 16;
+/// While several producers wait, the home producer gets this many threads for each one of another: of its failure
+/// domain, which may have borrowed this prover, and of any other.
+constexpr uint32_t neighbor_share_divisor = 2;
+constexpr uint32_t remote_share_divisor = 16;
 
 /// By StepKind.
 constexpr std::array step_names{"prover_merge", "prover_split", "prover_segment"};
@@ -67,7 +71,9 @@ class Prover final : public Node {
         thread_count_(options.prover.thread_count),
         slot_width_(compute_slot_width(profile, thread_count_)),
         slot_count_(thread_count_ / slot_width_),
-        workers_(runtime.scheduler.create_job_queue("prove", 2 * thread_count_)),
+        lowers_segment_priority_(options.lowers_segment_priority),
+        segment_workers_(runtime.scheduler.create_job_queue("prove-segment", thread_count_)),
+        other_workers_(runtime.scheduler.create_job_queue("prove", thread_count_)),
         tracker_({.runtime = runtime,
                   .store = *store_,
                   .role = NodeRole::prover,
@@ -150,30 +156,43 @@ class Prover final : public Node {
     }
     if (const auto* witness = std::get_if<SegmentWitness>(&job.input))
       record_trace_event("witness_received", witness->descriptor.height, witness->transactions.size());
-    std::vector<uint32_t> segment_sizes = plan_segments(job);
+    const std::vector<Duration> slot_delays = estimate_delays();
+    std::vector<uint32_t> segment_sizes = plan_segments(job, slot_delays);
+    const Duration queued_cost = std::reduce(slot_delays.begin(), slot_delays.end()) / slot_count_;
     queues_[producer_index].steps.add_job(std::move(job), encoded_size, runtime_.scheduler.get_time(),
-                                          std::move(segment_sizes));
+                                          std::move(segment_sizes),
+                                          std::chrono::round<Duration>(queued_cost / get_slot_rate()));
     return_job_if_over_quota(producer_index, job_id);
     start_steps();
     return {};
   }
 
-  /// Sizes the segments of a job of one wave so that they end together. Otherwise a segment that waits for an earlier
-  /// job ends late, and makes the next job wait in turn. Returns nothing for other jobs.
-  std::vector<uint32_t> plan_segments(const JobRequest& job) const {
-    const auto* witness = std::get_if<SegmentWitness>(&job.input);
-    if (witness == nullptr || job.segment_count == 1 || job.segment_count > slot_count_) return {};
+  /// Returns the CPU time under the profile that a slot works off in a unit of time.
+  double get_slot_rate() const { return 100.0 * slot_width_ / pace_.get_percent(); }
+
+  /// Returns the CPU time that each slot needs before it is free for a new job, ascending.
+  std::vector<Duration> estimate_delays() const {
     const ProofProfile& profile = get_profile();
     ProverLoad load;
     for (const ProducerQueue& queue : queues_) queue.steps.add_load(load, profile);
-    // The load is in CPU time under the profile, which a slot works off at this rate.
-    const double rate = 100.0 * slot_width_ / pace_.get_percent();
     for (const auto& [step, start_time] : start_times_) {
-      const auto done_cost = std::chrono::round<Duration>((runtime_.scheduler.get_time() - start_time) * rate);
+      if (step->kind == StepKind::split) add_waiting_step(load, *step, profile);
+      const auto done_cost =
+          std::chrono::round<Duration>((runtime_.scheduler.get_time() - start_time) * get_slot_rate());
       load.running_steps.push_back(std::max(compute_step_cost(*step, profile) - done_cost, Duration()));
     }
+    // The order of start_times_ is that of addresses.
     std::ranges::sort(load.running_steps, std::greater());
-    std::vector<Duration> delays = estimate_slot_delays(load, slot_count_);
+    std::ranges::sort(load.waiting_steps, std::greater());
+    return estimate_slot_delays(load, slot_count_);
+  }
+
+  /// Sizes the segments of a job of one wave so that they end together. Otherwise a segment that waits for an earlier
+  /// job ends late, and makes the next job wait in turn. Returns nothing for other jobs.
+  std::vector<uint32_t> plan_segments(const JobRequest& job, std::vector<Duration> delays) const {
+    const auto* witness = std::get_if<SegmentWitness>(&job.input);
+    if (witness == nullptr || job.segment_count == 1 || job.segment_count > slot_count_) return {};
+    const ProofProfile& profile = get_profile();
     delays.resize(job.segment_count);
 
     const auto count = static_cast<uint32_t>(witness->transactions.size());
@@ -199,31 +218,41 @@ class Prover final : public Node {
 
   void start_steps() {
     while (const std::optional<uint32_t> producer_index = select_producer()) {
-      // Other steps share the cores with running segments, because each level of merges would otherwise wait for one.
-      const bool is_segment = queues_[*producer_index].steps.find_next_step()->kind == StepKind::segment;
-      if ((is_segment ? running_count_ : running_count_ - running_segment_count_) >= slot_count_) return;
       last_served_index_ = *producer_index;
       start_step(*producer_index);
     }
   }
 
-  /// Returns the waiting producer that is farthest below its share of the threads. Shares count running steps, so long
-  /// jobs and low heights gain a producer nothing. Ties, as always with one thread, go to the lowest service time.
+  /// Other steps share the cores with running segments, because each level of merges would otherwise wait for one.
+  bool has_free_slot(StepKind kind) const {
+    return (kind == StepKind::segment ? running_count_ : running_count_ - running_segment_count_) < slot_count_;
+  }
+
+  /// Of the producers whose next step can start, returns the one farthest below its share of the threads. Shares count
+  /// running steps, so long jobs and low heights gain a producer nothing. Ties, as always with one thread, go to the
+  /// lowest service time.
   std::optional<uint32_t> select_producer() const {
-    const uint32_t home_index = epoch_->chain->membership.provers[prover_index_].home_producer;
     const auto compute_usage = [&](uint32_t index) {
-      return std::pair(queues_[index].running_count * (index == home_index ? 1 : home_share_factor),
-                       get_service_time(index));
+      return std::pair(queues_[index].running_count * get_share_divisor(index), get_service_time(index));
     };
     std::optional<uint32_t> selected;
     for (size_t step = 1; step <= queues_.size(); ++step) {
       const auto index = static_cast<uint32_t>((last_served_index_ + step) % queues_.size());
       const Step* next = queues_[index].steps.find_next_step();
       // A producer can start an epoch before its hand-over has arrived here.
-      if (next == nullptr || is_of_later_epoch(*epoch_->chain, next->input)) continue;
+      if (next == nullptr || !has_free_slot(next->kind) || is_of_later_epoch(*epoch_->chain, next->input)) continue;
       if (!selected || compute_usage(index) < compute_usage(*selected)) selected = index;
     }
     return selected;
+  }
+
+  uint32_t get_share_divisor(uint32_t producer_index) const {
+    const Membership& membership = epoch_->chain->membership;
+    const uint32_t home_index = membership.provers[prover_index_].home_producer;
+    if (producer_index == home_index) return 1;
+    const bool is_neighbor =
+        membership.producers[producer_index].failure_domain == membership.producers[home_index].failure_domain;
+    return is_neighbor ? neighbor_share_divisor : remote_share_divisor;
   }
 
   /// An idle producer saves up no time.
@@ -248,9 +277,15 @@ class Prover final : public Node {
       if (step->kind == StepKind::segment && running->output) measure_pace(*step, start_time);
       finish_step(producer_index, *step, std::move(running->output));
     };
-    workers_.submit([epoch = epoch_, step, running] { running->output = run_step(*epoch, *step); }, finish_thread);
-    for (uint32_t index = 1; index < thread_count; ++index)
-      workers_.submit([epoch = epoch_, step] { epoch->proof_system->assist_proof(step->input); }, finish_thread);
+    const bool is_segment = step->kind == StepKind::segment;
+    for (uint32_t index = 0; index < thread_count; ++index) {
+      const auto run_thread = [epoch = epoch_, step, running, index, yields = is_segment && lowers_segment_priority_] {
+        if (yields) lower_thread_priority();
+        if (index > 0) return epoch->proof_system->assist_proof(step->input);
+        running->output = run_step(*epoch, *step);
+      };
+      (is_segment ? segment_workers_ : other_workers_).submit(run_thread, finish_thread);
+    }
   }
 
   void measure_pace(const Step& step, TimePoint start_time) {
@@ -297,7 +332,10 @@ class Prover final : public Node {
   uint32_t slot_width_;
   /// The number of segments that are proven concurrently.
   uint32_t slot_count_;
-  JobQueue& workers_;
+  bool lowers_segment_priority_;
+  JobQueue& segment_workers_;
+  /// For merges and splits.
+  JobQueue& other_workers_;
   EpochTracker tracker_;
   StepTimer timer_{runtime_.scheduler};
   std::shared_ptr<const EpochState> epoch_;

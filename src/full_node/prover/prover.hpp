@@ -13,6 +13,8 @@ struct ProverOptions {
   /// Holds only the hand-overs.
   std::filesystem::path data_directory;
   ProverSettings prover;
+  /// Whether segments yield their cores to merges, splits and the network.
+  bool lowers_segment_priority = false;
 };
 
 /// Creates the node that proves segments and merges proofs for any producer. `chain`, of epoch 0, must outlive it.

@@ -20,6 +20,11 @@ Duration compute_step_cost(const Step& step, const ProofProfile& profile) {
          static_cast<int64_t>(sum_weights(std::get<SegmentWitness>(step.input).transactions));
 }
 
+void add_waiting_step(ProverLoad& load, const Step& step, const ProofProfile& profile) {
+  if (step.kind != StepKind::split) return load.waiting_steps.push_back(compute_step_cost(step, profile));
+  for (const uint32_t size : step.segment_sizes) load.waiting_steps.push_back(compute_transfer_cost(profile) * size);
+}
+
 Status validate_job_size(const JobRequest& request, const ProofProfile& profile) {
   PROOFLEDGER_RETURN_IF_ERROR(check_count("merge_arity", request.merge_arity, 2, merge_child_count_max));
   if (const auto* merge = std::get_if<MergeInput>(&request.input)) {
@@ -48,11 +53,12 @@ void StepQueue::Job::add_subtree(TreeNode root, size_t leaf_count, size_t arity)
 }
 
 void StepQueue::add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time,
-                        std::vector<uint32_t> segment_sizes) {
+                        std::vector<uint32_t> segment_sizes, Duration queue_time) {
   const auto [entry, is_new] = jobs_.try_emplace(request.job_id, Job{.id = request.job_id, .sequence = ++job_count_});
   if (!is_new) return;
   Job& job = entry->second;
   job.arrival_time = arrival_time;
+  job.queue_time = queue_time;
   job.is_merge = std::holds_alternative<MergeInput>(request.input);
   if (auto* merge = std::get_if<MergeInput>(&request.input)) {
     job.height = merge->children.front().statement.begin.sealed_block.height + 1;
@@ -112,7 +118,7 @@ std::vector<uint64_t> StepQueue::list_unstarted_jobs() const {
 }
 
 void StepQueue::add_load(ProverLoad& load, const ProofProfile& profile) const {
-  for (const auto& [key, step] : steps_) load.waiting_steps.push_back(compute_step_cost(step, profile));
+  for (const auto& [key, step] : steps_) add_waiting_step(load, step, profile);
   for (const auto& [job_id, job] : jobs_) {
     for (const TreeNode& node : job.nodes) {
       if (node.proven_child_count < node.children.size())
@@ -149,8 +155,9 @@ std::optional<JobResult> StepQueue::finish_step(const Step& step, Result<StepOut
   } else if (step.node_index != 0) {
     add_proof(job, step.node_index, std::get<Proof>(std::move(*output)));
   } else {
+    const auto queue_ms = static_cast<uint32_t>(job.queue_time / 1ms);
     cancel_job(step.job_id);
-    return JobResult{step.job_id, std::get<Proof>(std::move(*output))};
+    return JobResult{.job_id = step.job_id, .result = std::get<Proof>(std::move(*output)), .queue_ms = queue_ms};
   }
   return std::nullopt;
 }

@@ -32,6 +32,9 @@ using StepOutput = std::variant<Proof, std::vector<SegmentWitness>>;
 /// Returns the CPU time of `step` under `profile`; zero for a split.
 Duration compute_step_cost(const Step& step, const ProofProfile& profile);
 
+/// Appends the cost of `step` to load.waiting_steps; for a split, the costs of the segments that it will make.
+void add_waiting_step(ProverLoad& load, const Step& step, const ProofProfile& profile);
+
 /// Checks the limits of proof/job_size.hpp, which no honest producer exceeds.
 Status validate_job_size(const JobRequest& request, const ProofProfile& profile);
 
@@ -39,9 +42,9 @@ Status validate_job_size(const JobRequest& request, const ProofProfile& profile)
 class StepQueue {
  public:
   /// `request` has passed validate_job_size(). It is ignored if a job with its id is in progress. Unless they are
-  /// empty, `segment_sizes` replace its even division into segments.
+  /// empty, `segment_sizes` replace its even division into segments. The job's result reports `queue_time`.
   void add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time,
-               std::vector<uint32_t> segment_sizes = {});
+               std::vector<uint32_t> segment_sizes = {}, Duration queue_time = {});
   void cancel_job(uint64_t job_id);
   void cancel_all_jobs();
   std::vector<uint64_t> list_unstarted_jobs() const;
@@ -71,6 +74,7 @@ class StepQueue {
     Height height = 0;
     size_t size = 0;
     TimePoint arrival_time;
+    Duration queue_time{};
     bool is_merge = false;
     bool is_started = false;
     /// The root is first.

@@ -44,6 +44,16 @@ void CostModel::set_prover_thread_count(uint32_t thread_count) {
   prover_slot_count_ = count_slots(thread_count);
 }
 
+bool CostModel::is_witness_bound() const {
+  constexpr int64_t typical_slot_count = 8;
+  return transfer_cost_ < typical_slot_count * witness_cost;
+}
+
+uint32_t CostModel::count_lease_slots_min(uint32_t thread_count) const {
+  const uint32_t slot_count = count_slots(thread_count);
+  return is_witness_bound() ? std::min(slot_count, static_cast<uint32_t>(transfer_cost_ / witness_cost)) : slot_count;
+}
+
 uint32_t CostModel::get_job_proof_count_max() const {
   const bool is_slow = merged_child_cost_ > dispatch_duration;
   return is_slow ? std::min(merge_arity_ * prover_slot_count_, job_proof_count_max) : job_proof_count_max;

@@ -6,6 +6,10 @@
 
 namespace proofledger {
 
+/// About what a lessee needs to build the witness of a transaction and send it, and what a prover needs to split it.
+/// Neither is shared between threads.
+inline constexpr Duration witness_cost = 8us;
+
 /// Work that ends in one proof.
 struct WorkSize {
   /// 0 for a merge.
@@ -33,6 +37,12 @@ class CostModel {
   void set_prover_thread_count(uint32_t thread_count);
   /// Returns how many proofs `thread_count` threads make concurrently; at least 1.
   uint32_t count_slots(uint32_t thread_count) const { return std::max(thread_count / slot_width_, 1U); }
+  /// Returns true if the split of a job for a typical prover would take about as long as its proof. Each segment is
+  /// then a job of its own.
+  bool is_witness_bound() const;
+  /// Returns the fewest slots of `thread_count` threads that a lease should fill before another lessee gets work: all,
+  /// or as many as have their witnesses sent in the time of one segment.
+  uint32_t count_lease_slots_min(uint32_t thread_count) const;
 
   /// Returns the most transactions in a segment. Segments are smaller if that occupies more threads.
   uint32_t get_segment_size() const { return segment_size_; }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "proving/load_balance.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -14,12 +12,11 @@ constexpr Height durable_lag_max = 20;
 constexpr Height durable_lag_min = 3;
 /// About what a producer needs to execute a transaction and commit it.
 constexpr auto catch_up_cost = 700ns;
-/// About what its state tree needs to move back over a transaction and forward again.
-constexpr auto rewind_cost = 1500ns;
-constexpr Duration rewind_wait_max = 600ms;
 /// Covers the verification of the view certificate.
 constexpr Duration view_report_delay = 20ms;
 constexpr Duration excess_delay_max = 100ms;
+/// Smaller differences between two lessees' delays are noise.
+constexpr Duration lease_cost_min = 3ms;
 
 }  // namespace
 
@@ -41,12 +38,14 @@ void LeaseScheduler::update(Height proven_height) {
   for (Height height = proven_height + 1; context_.is_provable(height); ++height) {
     const Block& block = context_.get_block(height);
     LeaseGrant grant{.view = view_, .block = block.get_key()};
-    const bool is_leased = schedule_block(block, height == proven_height + 1, grant.leases);
+    const bool is_leased = context_.is_within_rewind_limit(height, proven_height) &&
+                           schedule_block(block, height == proven_height + 1, grant.leases);
     if (!grant.leases.empty()) {
       grant_times_.try_emplace(height, context_.holder.get_time());
       // For an older block, a probed producer would have to move its state tree back.
       if (!table_.has_leases_above(height)) add_probes(grant.block, grant.leases);
       grant.leased_height = is_leased ? height : height - 1;
+      if (is_leased) commit_delays_.add_block(height, context_.holder.get_time());
       publish_grant(grant);
     }
     if (!is_leased) {
@@ -153,19 +152,25 @@ void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& 
     const auto candidate =
         find_candidate(key.height, [&](uint32_t index) { return std::ranges::count(lessees, index) != 0; });
     if (!candidate || (!is_oldest && !has_capacity(*candidate))) return;
-    if (lessees.size() == late_count && !should_repeat(candidate->producer_index)) return;
-    lessees.push_back(candidate->producer_index);
+    if (lessees.size() == late_count && !should_repeat(candidate->lessee_index)) return;
+    lessees.push_back(candidate->lessee_index);
     leases.push_back(copy_lease(key.height, range, *candidate));
     table_.add_lease(key, leases.back());
     repeated_transaction_count_ += range.get_size();
   }
 }
 
-Lease LeaseScheduler::copy_lease(Height height, const ProofRange& range, const Candidate& candidate) const {
+Lease LeaseScheduler::make_lease(Height height, const ProofRange& range, const Candidate& candidate) const {
   Lease lease{.range = range,
-              .producer_index = candidate.producer_index,
+              .producer_index = candidate.lessee_index,
               .extra_weight = context_.get_extra_weight(height, range)};
-  lease.segment_size = context_.costs.select_segment_size(lease.get_weight(), candidate.thread_count);
+  if (candidate.owner_index != candidate.lessee_index) lease.lender_index = candidate.owner_index;
+  return lease;
+}
+
+Lease LeaseScheduler::copy_lease(Height height, const ProofRange& range, const Candidate& candidate) const {
+  Lease lease = make_lease(height, range, candidate);
+  lease.segment_size = context_.costs.select_segment_size(lease.get_weight(), candidate.threads.thread_count);
   return lease;
 }
 
@@ -176,7 +181,7 @@ uint64_t LeaseScheduler::get_block_weight(Height height) const {
 
 bool LeaseScheduler::is_small_block(Height height, uint32_t thread_count) const {
   return 2 * get_block_weight(height) <=
-         uint64_t{context_.costs.count_slots(thread_count)} * context_.costs.get_segment_size();
+         uint64_t{context_.costs.count_lease_slots_min(thread_count)} * context_.costs.get_segment_size();
 }
 
 Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const {
@@ -184,40 +189,94 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
   const WorkerTracker& lessees = table_.get_lessees();
   const Height height = block.descriptor.height;
   // Segments shorter than the queue before them would only add merges.
-  const double pace = lessees.get_pace(candidate.producer_index);
-  const auto queued_cost = std::chrono::round<Duration>(lessees.estimate_queue_time(candidate.producer_index) / pace);
+  const double pace = lessees.get_pace(candidate.owner_index);
+  const auto queued_cost = std::chrono::round<Duration>(lessees.estimate_queue_time(candidate.owner_index) / pace);
   const uint32_t segment_size_min = has_backlog_ ? costs.get_segment_size() : costs.fit_segment_size(queued_cost);
-  const uint64_t segment_count = costs.count_slots(candidate.thread_count);
-  const auto make_lease = [&](uint32_t segment_size) {
+  const int64_t slot_count = costs.count_slots(candidate.threads.thread_count);
+  const auto fill_slots = [&](int64_t segment_count, uint32_t segment_size) {
     segment_size = std::max(segment_size, segment_size_min);
-    const ProofRange range = context_.select_prefix(height, gap, segment_count * segment_size);
-    return Lease{range, candidate.producer_index, segment_size, /*is_probe=*/false,
-                 context_.get_extra_weight(height, range)};
+    Lease lease = make_lease(height, context_.select_prefix(height, gap, segment_count * segment_size), candidate);
+    lease.segment_size = segment_size;
+    return lease;
   };
   const uint64_t block_size = get_block_weight(height);
-  if (is_small_block(height, candidate.thread_count)) {
-    return make_lease(costs.select_segment_size(block_size, candidate.thread_count));
+  if (is_small_block(height, candidate.threads.thread_count)) {
+    return fill_slots(slot_count, costs.select_segment_size(block_size, candidate.threads.thread_count));
   }
-  const ThreadGroup group{candidate.delay, candidate.thread_count, pace};
-  std::vector<ThreadGroup> groups{group};
+  std::vector<ThreadGroup> groups{candidate.threads};
   for (const Candidate& other : list_candidates(block.descriptor.height)) {
-    if (other.producer_index != candidate.producer_index && !lessees.is_late(other.producer_index))
-      groups.push_back({other.delay, other.thread_count, lessees.get_pace(other.producer_index)});
+    if (other.owner_index != candidate.owner_index && !lessees.is_late(other.lessee_index))
+      groups.push_back(other.threads);
   }
+  const int64_t slot_count_min = costs.count_lease_slots_min(candidate.threads.thread_count);
   const Duration finish_time = compute_finish_time(
       std::move(groups), costs.estimate_busy_time(gap.get_size() * block_size / get_full_range(block).end, 1),
-      costs.get_segment_duration_min());
-  return make_lease(costs.fit_segment_size(group.compute_share(finish_time)));
+      costs.get_segment_duration_min() * slot_count_min / slot_count);
+  const Duration share = candidate.threads.compute_share(finish_time);
+  // A share below the shortest segment fills fewer slots.
+  const int64_t segment_count =
+      has_backlog_ ? slot_count
+                   : std::clamp(share * slot_count / costs.get_segment_duration_min(), slot_count_min, slot_count);
+  return fill_slots(segment_count, costs.fit_segment_size(share * slot_count / segment_count));
 }
 
 void LeaseScheduler::add_probes(const BlockKey& block, std::vector<Lease>& leases) {
   const ProofRange range = leases.back().range;
-  for (const Candidate& candidate : list_candidates(block.height)) {
-    if (!table_.get_lessees().is_probe_due(candidate.producer_index, has_backlog_)) continue;
+  for (Candidate candidate : list_candidates(block.height)) {
+    if (!table_.get_lessees().is_probe_due(candidate.owner_index, has_backlog_)) continue;
+    // Only its own result ends the lateness of a producer.
+    if (table_.get_lessees().is_late(candidate.owner_index)) {
+      if (!is_following(candidate.owner_index, block.height)) continue;
+      candidate.lessee_index = candidate.owner_index;
+    }
+    // A lessee proves a range once.
+    const auto is_duplicate = [&](const Lease& lease) {
+      return lease.range == range && lease.producer_index == candidate.lessee_index &&
+             lease.get_owner_index() != candidate.owner_index;
+    };
+    if (std::ranges::any_of(leases, is_duplicate)) continue;
     leases.push_back(copy_lease(block.height, range, candidate));
     leases.back().is_probe = true;
     table_.add_lease(block, leases.back());
   }
+}
+
+bool LeaseScheduler::is_following(uint32_t producer_index, Height height) const {
+  const HolderContext& holder = context_.holder;
+  if (context_.proofs.is_banned(producer_index)) return false;
+  if (producer_index == holder.self_index) return true;
+  const HolderStatus& status = holder.peers.get_status(producer_index);
+  // A holder's status names the view a round trip after its start. Meanwhile the leader would lease all to itself.
+  const bool is_in_view =
+      status.view == view_ ||
+      holder.get_time() < start_time_ + holder.peers.get_base_round_trip(producer_index) + view_report_delay;
+  // Its queue may still be growing, and the lease would hold up all later blocks.
+  const bool is_slow = holder.peers.get_excess_delay(producer_index) > std::max(lease_duration_, excess_delay_max);
+  return holder.peers.is_responsive(producer_index) && is_in_view && !is_slow &&
+         status.durable_height + durable_lag_max >= height;
+}
+
+std::optional<uint32_t> LeaseScheduler::find_borrower(uint32_t owner_index, Height height) const {
+  const HolderContext& holder = context_.holder;
+  // The provers of a silent producer may be cut off together with it. If they are not, they get a new owner.
+  if (!holder.peers.is_responsive(owner_index)) return std::nullopt;
+  const auto& producers = holder.chain->membership.producers;
+  std::vector<uint32_t> indexes;
+  std::vector<LesseeDelay> delays;
+  for (const uint32_t index : holder.chain->leader_candidates) {
+    if (producers[index].failure_domain != producers[owner_index].failure_domain ||
+        !holder.peers.is_responsive(index) || holder.peers.get_status(index).prover_thread_count == 0) {
+      continue;
+    }
+    indexes.push_back(index);
+    delays.emplace_back();
+    if (is_following(index, height) && !table_.get_lessees().is_late(index))
+      delays.back() = commit_delays_.estimate_delay(index, holder.get_time());
+  }
+  const auto lease_size = static_cast<int64_t>(get_block_weight(height) / holder.chain->leader_candidates.size());
+  const auto lessees = assign_lessees(std::move(delays), std::max(witness_cost * lease_size, lease_cost_min));
+  const std::optional<size_t> offset = lessees[std::ranges::find(indexes, owner_index) - indexes.begin()];
+  return offset && indexes[*offset] != owner_index ? std::optional(indexes[*offset]) : std::nullopt;
 }
 
 std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height height) const {
@@ -225,24 +284,15 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
   const WorkerTracker& lessees = table_.get_lessees();
   std::vector<Candidate> candidates;
   for (const uint32_t index : holder.chain->leader_candidates) {
-    const HolderStatus& status = holder.peers.get_status(index);
-    // A holder's status names the view a round trip after its start. Meanwhile the leader would lease all to itself.
-    const bool is_in_view =
-        status.view == view_ ||
-        holder.get_time() < start_time_ + holder.peers.get_base_round_trip(index) + view_report_delay;
-    // Its queue may still be growing, and the lease would hold up all later blocks.
-    const bool is_slow = holder.peers.get_excess_delay(index) > std::max(lease_duration_, excess_delay_max);
-    const bool is_following =
-        index == holder.self_index || (holder.peers.is_responsive(index) && is_in_view && !is_slow &&
-                                       status.durable_height + durable_lag_max >= height);
-    if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
-      candidates.push_back({index, status.prover_thread_count,
-                            lessees.estimate_start_delay(index, lease_duration_) +
-                                holder.peers.get_excess_delay(index) + estimate_catch_up_time(index, height)});
-      // The lessee may be stalled now. Avoiding it costs no capacity if the block needs only one.
-      if (is_small_block(height, status.prover_thread_count))
-        candidates.back().delay += lessees.get_overdue_time(index);
-    }
+    const uint32_t thread_count = holder.peers.get_status(index).prover_thread_count;
+    if (thread_count == 0) continue;
+    const uint32_t lessee_index = find_borrower(index, height).value_or(index);
+    if (!is_following(lessee_index, height)) continue;
+    ThreadGroup threads = lessees.get_thread_group(index, thread_count, lease_duration_);
+    threads.delay += holder.peers.get_excess_delay(lessee_index) + estimate_catch_up_time(lessee_index, height);
+    // The lessee may be stalled now. Avoiding it costs no capacity if the block needs only one.
+    if (is_small_block(height, thread_count)) threads.delay += lessees.get_overdue_time(index);
+    candidates.push_back({index, lessee_index, threads});
   }
   return candidates;
 }
@@ -252,24 +302,25 @@ std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate(
   const HolderContext& holder = context_.holder;
   const WorkerTracker& lessees = table_.get_lessees();
   const auto rank = [&](const Candidate& candidate) {
-    const auto segment_duration =
-        context_.costs.get_segment_duration_min() * lessees.get_pace(candidate.producer_index);
     // The leader wins ties, which saves a round trip for a lone transfer.
-    return std::tuple(lessees.is_late(candidate.producer_index), !has_capacity(candidate),
-                      candidate.delay + segment_duration, candidate.producer_index != holder.self_index,
-                      lessees.estimate_delay(candidate.producer_index, lease_duration_));
+    return std::tuple(lessees.is_late(candidate.lessee_index), !has_capacity(candidate),
+                      candidate.threads.compute_finish_time(context_.costs.get_segment_duration_min()),
+                      candidate.owner_index != holder.self_index,
+                      lessees.estimate_delay(candidate.owner_index, lease_duration_));
   };
   std::optional<Candidate> best;
   for (const Candidate& candidate : list_candidates(height)) {
-    if (is_excluded(candidate.producer_index)) continue;
+    if (is_excluded(candidate.lessee_index) || is_excluded(candidate.owner_index)) continue;
     if (!best || rank(candidate) < rank(*best)) best = candidate;
   }
   // Any prover serves any producer, so the leader can use the provers of producers that it cannot lease to. While it
   // has provers of its own, those get all its jobs.
   const uint32_t own_thread_count = context_.provers.count_preferred_threads();
   const uint32_t thread_count = own_thread_count > 0 ? own_thread_count : context_.provers.count_connected_threads();
-  if ((!best || lessees.is_late(best->producer_index)) && thread_count > 0 && !is_excluded(holder.self_index)) {
-    return Candidate{holder.self_index, thread_count};
+  if ((!best || lessees.is_late(best->lessee_index)) && thread_count > 0 && !is_excluded(holder.self_index)) {
+    return Candidate{holder.self_index,
+                     holder.self_index,
+                     {.thread_count = thread_count, .pace = lessees.get_pace(holder.self_index)}};
   }
   return best;
 }
@@ -283,9 +334,9 @@ std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate_with_cap
 }
 
 bool LeaseScheduler::has_capacity(const Candidate& candidate) const {
-  const uint32_t index = candidate.producer_index;
+  const uint32_t index = candidate.owner_index;
   return table_.get_leased_count(index) <
-         context_.costs.get_window_size(candidate.thread_count,
+         context_.costs.get_window_size(candidate.threads.thread_count,
                                         table_.get_lessees().estimate_delay(index, lease_duration_));
 }
 

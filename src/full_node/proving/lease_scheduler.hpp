@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proving/block_merger.hpp"
+#include "proving/commit_delay_meter.hpp"
 #include "proving/lease_table.hpp"
 
 namespace proofledger {
@@ -17,14 +18,18 @@ class LeaseScheduler {
   /// Grants the leases of former leaders again. Their lessees may not have received them, or have dropped them.
   void renew_leases(Height proven_height);
   void update(Height proven_height);
+  void handle_commit_report(uint32_t producer_index, Height height) {
+    commit_delays_.handle_report(producer_index, height, context_.holder.get_time());
+  }
   uint64_t get_repeated_transaction_count() const { return repeated_transaction_count_; }
 
  private:
+  /// The provers of one producer, and the producer that would build their witnesses.
   struct Candidate {
-    uint32_t producer_index = 0;
-    uint32_t thread_count = 0;
-    /// Its queue, and how much longer its leases take than those of the median candidate.
-    Duration delay{};
+    uint32_t owner_index = 0;
+    uint32_t lessee_index = 0;
+    /// The delay is how much longer its leases take than those of the median candidate.
+    ThreadGroup threads;
   };
 
   void publish_grant(const LeaseGrant& grant) const;
@@ -39,6 +44,8 @@ class LeaseScheduler {
   bool is_lessee_lagging(Height height, const LeaseTable::Record& record) const;
   /// Repeats the leases of `range` if all their lessees are late or lagging.
   void repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest, std::vector<Lease>& leases);
+  /// Returns a lease of `range` without a segment size.
+  Lease make_lease(Height height, const ProofRange& range, const Candidate& candidate) const;
   Lease copy_lease(Height height, const ProofRange& range, const Candidate& candidate) const;
   uint64_t get_block_weight(Height height) const;
   /// Returns true if a second lessee would save less than its round trip and the merge of its proof.
@@ -47,7 +54,11 @@ class LeaseScheduler {
   Lease create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const;
   /// Adds a copy of the last of `leases` for each producer whose probe is due.
   void add_probes(const BlockKey& block, std::vector<Lease>& leases);
-  /// Returns the producers that have provers and can work on the block at `height`.
+  /// Returns true if the producer can work on the block at `height`.
+  bool is_following(uint32_t producer_index, Height height) const;
+  /// Returns the producer of the same failure domain that should borrow the provers at `owner_index`, if any.
+  std::optional<uint32_t> find_borrower(uint32_t owner_index, Height height) const;
+  /// Returns the groups of provers that can work on the block at `height`.
   std::vector<Candidate> list_candidates(Height height) const;
   std::optional<Candidate> find_candidate(Height height, const std::function<bool(uint32_t)>& is_excluded) const;
   std::optional<Candidate> find_candidate_with_capacity(Height height, bool is_oldest) const;
@@ -64,6 +75,7 @@ class LeaseScheduler {
   /// True if the last update left a range without a lease.
   bool has_backlog_ = false;
   uint64_t repeated_transaction_count_ = 0;
+  CommitDelayMeter commit_delays_;
   /// When each block whose ranges are not all proven was first leased.
   std::map<Height, TimePoint> grant_times_;
 };

@@ -5,35 +5,57 @@ namespace {
 
 constexpr size_t record_count_max = 16384;
 
+std::optional<uint32_t> find_borrower(const Lease& lease) {
+  return lease.lender_index ? std::optional(lease.producer_index) : std::nullopt;
+}
+
 }  // namespace
 
 void LeaseTable::add_lease(const BlockKey& block, const Lease& lease) {
-  const uint32_t index = lease.producer_index;
+  const uint32_t index = lease.get_owner_index();
   const WorkEstimate estimate = estimate_lease(lease);
-  if (lease.is_probe) return lessees_.start_probe(index, block.height, estimate);
+  if (lease.is_probe) {
+    probes_[index] = {block.height, lease};
+    return lessees_.start_probe(index, block.height, estimate, find_borrower(lease));
+  }
   if (record_count_ >= record_count_max) return;
   std::vector<Record>& records = records_[block];
   const TimePoint now = context_.holder.get_time();
   // The lessee of a repeat first moves its state tree back, which takes no longer than moving it forward did.
   const auto first = std::ranges::find(records, lease.range, [](const Record& record) { return record.lease.range; });
   const Duration grace_period = first == records.end() ? Duration() : now - first->grant_time;
-  records.push_back({lease, now, lessees_.add_assignment(index, estimate, grace_period)});
+  records.push_back({lease, now, lessees_.add_assignment(index, estimate, grace_period, find_borrower(lease))});
   leased_counts_[index] += lease.get_weight();
   ++record_count_;
 }
 
-void LeaseTable::handle_announcement(uint32_t producer_index, Height height, uint16_t pace_percent) {
-  if (pace_percent != 0) {
-    lessees_.set_pace(producer_index, pace_percent);
+void LeaseTable::handle_announcement(uint32_t producer_index, Height height, uint32_t begin,
+                                     const ProverReport& report) {
+  const auto is_announced = [&](const Lease& lease) {
+    return lease.producer_index == producer_index && lease.range.begin == begin;
+  };
+  uint32_t owner_index = producer_index;
+  for (const auto& [index, probe] : probes_) {
+    if (probe.first == height && is_announced(probe.second)) owner_index = index;
+  }
+  for (auto entry = records_.lower_bound({.height = height}); entry != records_.end() && entry->first.height == height;
+       ++entry) {
+    const auto record = std::ranges::find_if(entry->second, is_announced, &Record::lease);
+    if (record == entry->second.end()) continue;
+    owner_index = record->lease.get_owner_index();
+    if (report.pace_percent != 0) lessees_.correct_queue_time(record->assignment, report.queue_ms * 1ms);
+  }
+  if (report.pace_percent != 0) {
+    lessees_.set_pace(owner_index, report.pace_percent);
     result_times_[producer_index] = context_.holder.get_time();
   }
-  lessees_.finish_probe(producer_index, height);
+  lessees_.finish_probe(owner_index, height);
 }
 
 WorkEstimate LeaseTable::estimate_lease(const Lease& lease) const {
   const uint32_t size = lease.get_weight();
   return context_.costs.estimate_work({size, context_.costs.count_segments(size, lease.segment_size)},
-                                      get_thread_count(lease.producer_index));
+                                      get_thread_count(lease.get_owner_index()));
 }
 
 uint32_t LeaseTable::get_thread_count(uint32_t producer_index) const {
@@ -65,7 +87,7 @@ void LeaseTable::start_view() {
   }
   for (auto& [block, records] : records_) {
     std::erase_if(records, [&](const Record& record) {
-      if (!is_overcommitted[record.lease.producer_index] && context_.pipeline.find_block(block) != nullptr)
+      if (!is_overcommitted[record.lease.get_owner_index()] && context_.pipeline.find_block(block) != nullptr)
         return false;
       retire_lease(record, /*is_delivered=*/false);
       return true;
@@ -76,8 +98,8 @@ void LeaseTable::start_view() {
   lessees_.reset_workers();
   for (auto& [block, records] : records_) {
     for (Record& record : records) {
-      const uint32_t index = record.lease.producer_index;
-      record.assignment = lessees_.add_assignment(index, estimate_lease(record.lease));
+      const uint32_t index = record.lease.get_owner_index();
+      record.assignment = lessees_.add_assignment(index, estimate_lease(record.lease), {}, find_borrower(record.lease));
       const Duration remaining_duration =
           context_.costs.estimate_range(record.lease.get_weight(), get_leased_count(index), get_thread_count(index));
       record.expiry_time =
@@ -112,7 +134,7 @@ void LeaseTable::retire_lease(const Record& record, bool is_delivered) {
   } else {
     lessees_.cancel_assignment(record.assignment);
   }
-  leased_counts_[record.lease.producer_index] -= record.lease.get_weight();
+  leased_counts_[record.lease.get_owner_index()] -= record.lease.get_weight();
   --record_count_;
 }
 

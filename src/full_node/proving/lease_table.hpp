@@ -20,10 +20,11 @@ class LeaseTable {
         lessees_(context.holder.runtime.scheduler, producer_count_max),
         leased_counts_(producer_count_max) {}
 
-  /// lease.producer_index must be valid. A probe gets no record.
+  /// The indexes of `lease` must be valid. A probe gets no record.
   void add_lease(const BlockKey& block, const Lease& lease);
-  /// Ends the probe of a producer if it is for the block at `height`. A `pace_percent` of 0 is no report.
-  void handle_announcement(uint32_t producer_index, Height height, uint16_t pace_percent);
+  /// Applies what a producer reports about its lease of the block at `height` from transaction `begin`, and ends that
+  /// lease if it is a probe.
+  void handle_announcement(uint32_t producer_index, Height height, uint32_t begin, const ProverReport& report);
   /// Removes the leases that are proven, and those of dropped blocks and of producers that are down or banned.
   void update();
   void handle_tick();
@@ -36,7 +37,7 @@ class LeaseTable {
   std::span<const Record> get_records(const BlockKey& block) const;
   bool has_lease(const BlockKey& block, const Lease& lease) const;
   bool has_leases_above(Height height) const { return !records_.empty() && records_.rbegin()->first.height > height; }
-  /// Returns the weight of the outstanding leases of a producer.
+  /// Returns the weight of the outstanding leases for the provers of a producer.
   uint64_t get_leased_count(uint32_t producer_index) const { return leased_counts_[producer_index]; }
   WorkEstimate estimate_lease(const Lease& lease) const;
   const WorkerTracker& get_lessees() const { return lessees_; }
@@ -50,6 +51,8 @@ class LeaseTable {
   WorkerTracker lessees_;
   std::map<BlockKey, std::vector<Record>> records_;
   size_t record_count_ = 0;
+  /// By owner: the latest probe, with its height.
+  std::map<uint32_t, std::pair<Height, Lease>> probes_;
   std::vector<uint64_t> leased_counts_;
   /// When each producer last announced the result of a lease.
   std::array<TimePoint, producer_count_max> result_times_{};

@@ -12,6 +12,7 @@ constexpr size_t task_count_max = 4096;
 void LeaseWorker::add_lease(const BlockKey& block, const Lease& lease) {
   if (tasks_.size() >= task_count_max) return;
   tasks_.try_emplace({block, lease.range}, Task{.segment_size = context_.costs.clamp_segment_size(lease.segment_size),
+                                                .owner_index = lease.get_owner_index(),
                                                 .grant_time = context_.holder.get_time()});
   if (lease.is_probe) probe_key_ = {block, lease.range};
 }
@@ -68,7 +69,7 @@ void LeaseWorker::start_task(const TaskKey& key, Task& task) {
   const uint32_t segment_count = std::min(
       key.range.get_size(),
       context_.costs.count_segments(context_.get_range_weight(key.block.height, key.range), task.segment_size));
-  prove_range(key, task.id, key.range, context_.provers.plan_jobs(segment_count, task.segment_size),
+  prove_range(key, task.id, key.range, context_.provers.plan_jobs(segment_count, task.segment_size, task.owner_index),
               [this, key, id = task.id](Result<Proof> proof) {
                 if (is_running(key, id)) finish_task(key, std::move(proof));
               });
@@ -128,11 +129,12 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
 void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
   context_.record_step("lease", tasks_.at(key).grant_time);
   record_trace_event("lease_proven", key.block.height);
+  const ProverReport report = context_.provers.compute_report(tasks_.at(key).owner_index);
   tasks_.erase(key);
   context_.holder.request_update();
   if (proof) {
-    on_proven_(key.block.height);
-    return context_.proofs.publish_proof(std::move(*proof), context_.provers.compute_pace_percent());
+    on_proven_(key.block.height, key.range.begin, report);
+    return context_.proofs.publish_proof(std::move(*proof), report);
   }
   context_.holder.runtime.logger.error("transactions {} to {} of block {} are unprovable: {}", key.range.begin,
                                        key.range.end - 1, key.block.height, proof.error().message);

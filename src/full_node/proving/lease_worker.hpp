@@ -10,9 +10,11 @@ class LeaseWorker {
  public:
   using InvalidSignatureHandler = std::function<void(OrderedBlockPtr, const ProofRange&)>;
 
-  /// Calls `on_proven` with the height of each lease whose proof it publishes.
-  LeaseWorker(const ProvingContext& context, InvalidSignatureHandler on_invalid_signature,
-              std::function<void(Height)> on_proven)
+  /// Receives the arguments of LeaseTable::handle_announcement().
+  using ProofHandler = std::function<void(Height height, uint32_t begin, const ProverReport& report)>;
+
+  /// Calls `on_proven` for each lease whose proof it publishes.
+  LeaseWorker(const ProvingContext& context, InvalidSignatureHandler on_invalid_signature, ProofHandler on_proven)
       : context_(context), on_invalid_signature_(std::move(on_invalid_signature)), on_proven_(std::move(on_proven)) {}
 
   /// The block need not be executed yet.
@@ -39,6 +41,7 @@ class LeaseWorker {
   };
   struct Task {
     uint32_t segment_size = 0;
+    uint32_t owner_index = 0;
     /// 0 until the task starts.
     TaskId id = 0;
     TimePoint grant_time;
@@ -61,7 +64,7 @@ class LeaseWorker {
 
   const ProvingContext& context_;
   InvalidSignatureHandler on_invalid_signature_;
-  std::function<void(Height)> on_proven_;
+  ProofHandler on_proven_;
   std::map<TaskKey, Task> tasks_;
   /// The latest probe.
   TaskKey probe_key_;

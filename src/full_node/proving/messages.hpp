@@ -27,7 +27,11 @@ struct Lease {
   bool is_probe = false;
   /// ProvingContext::get_extra_weight() of the range, for producers that lack the block.
   uint16_t extra_weight = 0;
+  /// Another producer of the lessee's failure domain, whose provers the lessee should use instead of its own.
+  std::optional<uint32_t> lender_index;
 
+  /// Returns the producer that owns the provers.
+  uint32_t get_owner_index() const { return lender_index.value_or(producer_index); }
   uint32_t get_weight() const { return range.get_size() + extra_weight; }
 };
 
@@ -40,13 +44,26 @@ struct LeaseGrant {
   Height leased_height = 0;
 };
 
+/// What a lessee knows about the provers of one lease.
+struct ProverReport {
+  /// How long their threads take together, in percent of the cost in the profile. 0 means that there is no report.
+  uint16_t pace_percent = 0;
+  /// The mean of their JobResult::queue_ms.
+  uint32_t queue_ms = 0;
+};
+
 /// A proof that the sender made, or checked against its own chain.
 struct ProofAnnouncement {
   Proof proof;
-  /// ProverPool::compute_pace_percent() of the sender, if this is the result of its lease; otherwise 0.
-  uint16_t pace_percent = 0;
+  /// Only if this is the result of a lease of the sender.
+  ProverReport report;
 };
 
-using ProvingMessage = std::variant<LeaseGrant, ProofAnnouncement>;
+/// Tells the leader that the sender has committed the leased blocks up to `height`. See CommitDelayMeter.
+struct CommitReport {
+  Height height = 0;
+};
+
+using ProvingMessage = std::variant<LeaseGrant, ProofAnnouncement, CommitReport>;
 
 }  // namespace proofledger

@@ -40,8 +40,8 @@ void ProofPool::start_epoch() {
   for (Source& source : sources_) source.is_banned = false;
 }
 
-void ProofPool::publish_proof(Proof proof, uint16_t pace_percent) {
-  const SharedBytes announcement = encode_shared<ProvingMessage>(ProofAnnouncement{proof, pace_percent});
+void ProofPool::publish_proof(Proof proof, const ProverReport& report) {
+  const SharedBytes announcement = encode_shared<ProvingMessage>(ProofAnnouncement{proof, report});
   for (const uint32_t index : context_.chain->leader_candidates)
     context_.peers.send(index, Channel::proving, announcement);
   add_proof(context_.self_index, std::move(proof));

@@ -25,7 +25,7 @@ class ProofPool {
   /// Drops all proofs. Only those of the current epoch are accepted.
   void start_epoch();
   /// Adds a proof that this producer made from true checkpoints, and sends it to all producers.
-  void publish_proof(Proof proof, uint16_t pace_percent = 0);
+  void publish_proof(Proof proof, const ProverReport& report = {});
   /// Verifies in the background, then adds the proof.
   Status handle_announcement(uint32_t sender_index, Proof proof);
   /// Sends every proof that is known to fit this producer's chain.

@@ -13,9 +13,9 @@ namespace {
 constexpr uint32_t prover_thread_count_max = 4096;
 /// What a transaction adds to the witness of a large job, in a large state.
 constexpr size_t witness_size_per_transaction = 1024;
-/// A merge would wait behind this many bytes of jobs for congestion_delay on a link of 1 Gbit/s.
-constexpr size_t congested_size_min = size_t{1} << 20;
-constexpr Duration congestion_delay = 8ms;
+constexpr Duration short_child_cost_max = 8ms;
+/// Smaller differences between two paces are noise.
+constexpr int64_t pace_noise_percent = 5;
 
 }  // namespace
 
@@ -35,14 +35,17 @@ void ProverPool::start_epoch() {
   update_ownership();
 }
 
-std::vector<JobPlan> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segment_size) const {
-  const auto job_size_max = static_cast<uint32_t>(
-      std::clamp<size_t>(job_input_size_max / witness_size_per_transaction / segment_size, 1, job_segment_count_max));
+std::vector<JobPlan> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segment_size, uint32_t owner_index) const {
+  const auto job_size_max =
+      costs_.is_witness_bound()
+          ? 1
+          : static_cast<uint32_t>(std::clamp<size_t>(job_input_size_max / witness_size_per_transaction / segment_size,
+                                                     1, job_segment_count_max));
   const Duration segment_duration = costs_.estimate_segment(segment_size);
   std::vector<JobPlan> wave;
   // The estimates read the clock, and a key that changes during a sort makes its behavior undefined.
   std::vector<std::chrono::duration<double>> finish_delays(provers_.size());
-  for (const uint32_t index : list_preferred_provers()) {
+  for (const uint32_t index : list_leased_provers(owner_index)) {
     finish_delays[index] =
         tracker_.estimate_start_delay(index, segment_duration) + (segment_duration * tracker_.get_pace(index));
     for (uint32_t count = costs_.count_slots(provers_[index].thread_count); count > 0;
@@ -57,8 +60,10 @@ std::vector<JobPlan> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segm
   if (wave.empty()) wave.push_back({.segment_count = 1});
   std::vector<JobPlan> jobs;
   for (uint32_t count = segment_count; count > 0; count -= jobs.back().segment_count) {
-    const uint32_t job_size = std::min(count, wave[jobs.size() % wave.size()].segment_count);
-    jobs.push_back({.segment_count = job_size, .share = job_size});
+    const JobPlan& full_job = wave[jobs.size() % wave.size()];
+    const uint32_t job_size = std::min(count, full_job.segment_count);
+    // Without a plan, a job goes to the owned prover that is free first.
+    jobs.push_back({job_size, job_size, owner_index == context_.self_index ? std::nullopt : full_job.prover_index});
   }
   if (jobs.size() < 2 || jobs.size() > wave.size()) return jobs;
   wave.resize(jobs.size());
@@ -72,8 +77,7 @@ std::optional<std::vector<JobPlan>> ProverPool::balance_jobs(std::vector<JobPlan
   Duration work{};
   for (const JobPlan& job : jobs) {
     const uint32_t index = job.prover_index.value();
-    groups.push_back(
-        {tracker_.estimate_start_delay(index, segment_duration), job.segment_count, tracker_.get_pace(index)});
+    groups.push_back(tracker_.get_thread_group(index, job.segment_count, segment_duration));
     work += segment_duration * job.segment_count;
   }
   const Duration share_min = costs_.get_segment_duration_min() / 2;
@@ -115,7 +119,7 @@ void ProverPool::send_probes(const Job& job, bool has_backlog) {
   for (uint32_t index = 0; index < provers_.size(); ++index) {
     if (!can_take_job(index, job) || !tracker_.is_probe_due(index, has_backlog)) continue;
     Prover& prover = provers_[index];
-    if (!prover.is_owned && !tracker_.is_late(index)) continue;
+    if (!is_owned(index) && !tracker_.is_late(index)) continue;
     if (prover.probe_job_id != 0) send_cancellation(index, prover.probe_job_id);
     context_.runtime.transport.send(make_prover_id(index), Channel::proving, job.request);
     prover.probe_job_id = job.id;
@@ -180,32 +184,37 @@ bool ProverPool::can_take_job(uint32_t prover_index, const Job& job) const {
          std::ranges::count(job.dispatches, prover_index, &Dispatch::prover_index) == 0;
 }
 
-size_t ProverPool::sum_dispatched_sizes(uint32_t prover_index) const {
+Duration ProverPool::estimate_merge_delay(uint32_t prover_index, Duration duration) const {
   size_t size = 0;
   for (const auto& [job_id, job] : jobs_) {
     size += job.request->size() * std::ranges::count(job.dispatches, prover_index, &Dispatch::prover_index);
   }
-  return size;
+  return (witness_cost * static_cast<int64_t>(size / witness_size_per_transaction)) +
+         tracker_.estimate_excess_delay(prover_index, duration) +
+         (is_owned(prover_index) ? Duration() : duration * pace_noise_percent / 100);
 }
 
 std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
   const Membership& membership = context_.chain->membership;
-  // The links to the other provers of this failure domain carry no witnesses.
+  const bool is_merge = job.size.transaction_count == 0;
+  // Such a merge waits for no segment. A slow one would delay another owner's jobs by far more than it saves.
+  const bool is_short_merge = is_merge && costs_.get_merged_child_cost() <= short_child_cost_max;
   const auto get_distance = [&](uint32_t index) {
-    const bool is_merge = job.size.transaction_count == 0;
-    // A slow merge would delay the jobs of the other prover's owner by far more than it saves.
-    const bool may_detour = is_merge && costs_.get_merged_child_cost() <= congestion_delay;
-    if (provers_[index].is_owned) return may_detour && sum_dispatched_sizes(index) >= congested_size_min ? 2 : 0;
+    if (is_owned(index) || index == job.planned_index) return 0;
     const auto domain = membership.producers[membership.provers[index].home_producer].failure_domain;
-    return is_merge && domain == membership.producers[context_.self_index].failure_domain ? 1 : 3;
+    if (!is_merge || domain != membership.producers[context_.self_index].failure_domain) return 2;
+    return is_short_merge ? 0 : 1;
   };
   const auto compute_rank = [&](uint32_t index) {
     const Duration duration = costs_.estimate_work(job.size, provers_[index].thread_count).duration;
     // A prover may be cut off together with its home, before its link here times out.
-    const bool is_suspected = !provers_[index].is_owned &&
-                              !context_.peers.is_responsive(context_.chain->membership.provers[index].home_producer);
-    return std::tuple(tracker_.is_late(index), is_suspected, get_distance(index), index != job.planned_index,
-                      (duration * tracker_.get_pace(index)) + tracker_.estimate_start_delay(index, duration));
+    const bool is_suspected = !is_owned(index) && index != job.planned_index &&
+                              !context_.peers.is_responsive(membership.provers[index].home_producer);
+    const int distance = get_distance(index);
+    const Duration delay = is_short_merge && distance == 0 ? estimate_merge_delay(index, duration)
+                                                           : tracker_.estimate_start_delay(index, duration);
+    return std::tuple(tracker_.is_late(index), is_suspected, distance, index != job.planned_index,
+                      (duration * tracker_.get_pace(index)) + delay);
   };
   std::optional<uint32_t> best;
   for (uint32_t step = 0; step < provers_.size(); ++step) {
@@ -262,7 +271,7 @@ void ProverPool::remove_dispatch(Job& job, uint32_t prover_index) {
   job.dispatches.erase(dispatch);
 }
 
-bool ProverPool::is_owner(uint32_t prover_index) const {
+std::optional<uint32_t> ProverPool::find_owner(uint32_t prover_index) const {
   const ProverMember& prover = context_.chain->membership.provers[prover_index];
   const auto& producers = context_.chain->membership.producers;
   // An owner in another failure domain pays its round trip for each job.
@@ -272,21 +281,22 @@ bool ProverPool::is_owner(uint32_t prover_index) const {
       if (requires_same_domain && producers[index].failure_domain != producers[prover.home_producer].failure_domain)
         continue;
       if (producers[index].is_archive || !context_.peers.is_serving(index)) continue;
-      if (index == context_.self_index) return true;
-      if (!std::ranges::binary_search(context_.peers.get_status(index).absent_prover_indexes, prover_index))
-        return false;
+      if (index == context_.self_index ||
+          !std::ranges::binary_search(context_.peers.get_status(index).absent_prover_indexes, prover_index))
+        return index;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 void ProverPool::update_ownership() {
   for (uint32_t index = 0; index < provers_.size(); ++index) {
     const ProverMember& member = context_.chain->membership.provers[index];
-    const bool is_owned = is_owner(index);
+    const bool was_owned = is_owned(index);
+    provers_[index].owner_index = find_owner(index);
     // A prover may be cut off together with its home, before its link here times out.
-    if (std::exchange(provers_[index].is_owned, is_owned) != is_owned && member.home_producer != context_.self_index) {
-      tracker_.set_probe_required(index, is_owned);
+    if (is_owned(index) != was_owned && member.home_producer != context_.self_index) {
+      tracker_.set_probe_required(index, is_owned(index));
     }
   }
 }
@@ -309,7 +319,7 @@ void ProverPool::handle_tick() {
 
 void ProverPool::handle_disconnect(uint32_t prover_index) {
   for (auto& [job_id, job] : jobs_) remove_dispatch(job, prover_index);
-  provers_[prover_index] = {.is_owned = provers_[prover_index].is_owned};
+  provers_[prover_index] = {.owner_index = provers_[prover_index].owner_index};
   dispatch_jobs();
 }
 
@@ -359,12 +369,15 @@ void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
   if (dispatch == job->second.dispatches.end() || dispatch->is_verifying) return;
   if (error != nullptr) return handle_rejection(job, prover_index, std::move(*error));
   dispatch->is_verifying = true;
-  measure_link(job->second, *dispatch, result.duration_ms * 1ms);
+  if (job->second.size.transaction_count > 0) {
+    measure_link(job->second, *dispatch, result.duration_ms * 1ms);
+    provers_[prover_index].queue_ms = result.queue_ms;
+    tracker_.correct_queue_time(dispatch->assignment, result.queue_ms * 1ms);
+  }
   verify_result(prover_index, std::move(result), job->second.extent);
 }
 
 void ProverPool::measure_link(const Job& job, const Dispatch& dispatch, Duration prover_duration) {
-  if (job.size.transaction_count == 0) return;
   Prover& prover = provers_[dispatch.prover_index];
   // The wait for earlier witnesses does not count, so the pace is independent of the load.
   const TimePoint start_time = std::max(dispatch.time, prover.arrival_time);
@@ -434,7 +447,7 @@ void ProverPool::finish_job(JobIterator job, Result<Proof> result) {
 std::vector<uint32_t> ProverPool::list_owned_provers() const {
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < provers_.size(); ++index) {
-    if (provers_[index].is_owned && is_connected(index)) indexes.push_back(index);
+    if (is_owned(index) && is_connected(index)) indexes.push_back(index);
   }
   return indexes;
 }
@@ -446,17 +459,35 @@ std::vector<uint32_t> ProverPool::list_preferred_provers() const {
   return indexes;
 }
 
+std::vector<uint32_t> ProverPool::list_leased_provers(uint32_t owner_index) const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < provers_.size(); ++index) {
+    if (provers_[index].owner_index == owner_index && is_connected(index) && !tracker_.is_late(index))
+      indexes.push_back(index);
+  }
+  return owner_index == context_.self_index || indexes.empty() ? list_preferred_provers() : indexes;
+}
+
 uint32_t ProverPool::count_threads(const std::vector<uint32_t>& prover_indexes) const {
   uint32_t count = 0;
   for (const uint32_t index : prover_indexes) count += provers_[index].thread_count;
   return count;
 }
 
-uint16_t ProverPool::compute_pace_percent() const {
+ProverReport ProverPool::compute_report(uint32_t owner_index) const {
   double speed = 0;
-  for (const uint32_t index : list_preferred_provers())
-    speed += provers_[index].thread_count / tracker_.get_pace(index);
-  return speed == 0 ? 100 : static_cast<uint16_t>(std::round(100 * count_preferred_threads() / speed));
+  double queued_ms = 0;
+  for (const uint32_t index : list_leased_provers(owner_index)) {
+    const double prover_speed = provers_[index].thread_count / tracker_.get_pace(index);
+    speed += prover_speed;
+    queued_ms += prover_speed * provers_[index].queue_ms;
+  }
+  if (speed == 0) return {.pace_percent = 100};
+  const uint32_t thread_count = owner_index == context_.self_index
+                                    ? count_preferred_threads()
+                                    : context_.peers.get_status(owner_index).prover_thread_count;
+  return {static_cast<uint16_t>(std::clamp(std::round(100.0 * thread_count / speed), 100.0, double{UINT16_MAX})),
+          static_cast<uint32_t>(std::floor(queued_ms / speed))};
 }
 
 uint32_t ProverPool::count_connected_threads() const {

@@ -5,6 +5,7 @@
 #include "availability/peer_table.hpp"
 #include "proof/epoch_verifier.hpp"
 #include "proof/pace_meter.hpp"
+#include "proving/messages.hpp"
 #include "proving/worker_tracker.hpp"
 #include "runtime/step_timer.hpp"
 
@@ -40,8 +41,9 @@ class ProverPool {
   void start_epoch();
   TaskId create_task() { return ++task_count_; }
   /// Divides `segment_count` segments into jobs that each fit the slots of one prover, and
-  /// that finish together if the maximum segment size permits it.
-  std::vector<JobPlan> plan_jobs(uint32_t segment_count, uint32_t segment_size) const;
+  /// that finish together if the maximum segment size permits it. They are for the provers of the producer at
+  /// `owner_index`.
+  std::vector<JobPlan> plan_jobs(uint32_t segment_count, uint32_t segment_size, uint32_t owner_index) const;
   /// Calls `on_done` later, unless the task is cancelled first. An error means that the input is invalid.
   void submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done,
                   std::optional<uint32_t> planned_index = std::nullopt);
@@ -60,8 +62,8 @@ class ProverPool {
   uint32_t count_owned_threads() const { return count_threads(list_owned_provers()); }
   /// Returns the owned threads without those of stragglers, unless all owned provers are stragglers.
   uint32_t count_preferred_threads() const { return count_threads(list_preferred_provers()); }
-  /// Returns how long the preferred threads take together, in percent of the cost in the profile.
-  uint16_t compute_pace_percent() const;
+  /// Describes the threads that the producer at `owner_index` offers.
+  ProverReport compute_report(uint32_t owner_index) const;
   uint32_t count_connected_threads() const;
   bool is_connected(uint32_t prover_index) const { return provers_[prover_index].thread_count > 0; }
   StepTimer& get_timer() { return timer_; }
@@ -74,7 +76,7 @@ class ProverPool {
   struct Prover {
     /// 0 while disconnected.
     uint32_t thread_count = 0;
-    bool is_owned = false;
+    std::optional<uint32_t> owner_index;
     /// The job that its unanswered probe is a copy of, or 0.
     uint64_t probe_job_id = 0;
     Extent probe_extent;
@@ -84,6 +86,8 @@ class ProverPool {
     std::array<double, 3> link_ratios{};
     /// The estimated arrival of the latest witness.
     TimePoint arrival_time;
+    /// JobResult::queue_ms of its latest witness.
+    uint32_t queue_ms = 0;
   };
   struct Dispatch {
     uint32_t prover_index = 0;
@@ -111,19 +115,22 @@ class ProverPool {
   /// Sets shares with which the `jobs` of one wave finish together, and drops those not worth their merge. Returns
   /// nothing if a segment would exceed the maximum size.
   std::optional<std::vector<JobPlan>> balance_jobs(std::vector<JobPlan> jobs, Duration segment_duration) const;
-  bool is_owner(uint32_t prover_index) const;
+  std::optional<uint32_t> find_owner(uint32_t prover_index) const;
+  bool is_owned(uint32_t prover_index) const { return provers_[prover_index].owner_index == context_.self_index; }
   void update_ownership();
   void update_costs();
   std::vector<uint32_t> list_owned_provers() const;
   std::vector<uint32_t> list_preferred_provers() const;
+  /// Returns the provers for a lease that names `owner_index`: that producer's, or else the preferred ones.
+  std::vector<uint32_t> list_leased_provers(uint32_t owner_index) const;
   uint32_t count_threads(const std::vector<uint32_t>& prover_indexes) const;
   void dispatch_jobs();
   /// Sends `job` to one more prover, unless one is still expected to finish it.
   void dispatch_job(Job& job);
   void add_dispatch(Job& job, uint32_t prover_index);
   bool can_take_job(uint32_t prover_index, const Job& job) const;
-  /// Returns the bytes of the unanswered jobs of a prover.
-  size_t sum_dispatched_sizes(uint32_t prover_index) const;
+  /// Returns the delay by which provers are ranked for a short merge. It may wait on the link for unanswered jobs.
+  Duration estimate_merge_delay(uint32_t prover_index, Duration duration) const;
   std::optional<uint32_t> select_prover(const Job& job) const;
   void send_probes(const Job& job, bool has_backlog);
   void send_cancellation(uint32_t prover_index, uint64_t job_id) const;

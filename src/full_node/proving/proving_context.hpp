@@ -6,6 +6,10 @@
 
 namespace proofledger {
 
+/// About what a state tree needs to move back over a transaction and forward again.
+inline constexpr auto rewind_cost = 1500ns;
+inline constexpr Duration rewind_wait_max = 600ms;
+
 /// What the parts of the proving pipeline share.
 struct ProvingContext {
   const HolderContext& holder;
@@ -44,6 +48,14 @@ struct ProvingContext {
 
   bool has_unit_weights(Height height) const {
     return pipeline.get_block(height).ordered->weight <= get_block(height).transactions.size();
+  }
+
+  /// Producers commit all leased blocks, and a repeat moves its lessee's state tree back. Returns true if, with a lease
+  /// of the block at `height`, that takes at most rewind_wait_max, or if segments take longer anyway.
+  bool is_within_rewind_limit(Height height, Height proven_height) const {
+    const uint64_t count = pipeline.count_transactions(height - 1) - pipeline.count_transactions(proven_height);
+    return rewind_cost * static_cast<int64_t>(count) <= rewind_wait_max ||
+           costs.estimate_segment(costs.get_segment_size()) > rewind_wait_max;
   }
 
   /// Returns true if `height` is executed and in the current epoch.

@@ -20,9 +20,7 @@ ProvingService::ProvingService(const Dependencies& dependencies)
       context_{dependencies.context, dependencies.costs, dependencies.pipeline, provers_, proofs_},
       table_(context_),
       worker_(context_, dependencies.on_invalid_signature,
-              [this](Height height) {
-                table_.handle_announcement(context_.holder.self_index, height, provers_.compute_pace_percent());
-              }),
+              std::bind_front(&LeaseTable::handle_announcement, &table_, dependencies.context.self_index)),
       merger_(context_),
       extensions_(context_, dependencies.custody),
       probe_(context_),
@@ -86,6 +84,21 @@ void ProvingService::update() {
     extensions_.merge_waiting_proofs(proven_height_);
   }
   worker_.update();
+  report_committed_height();
+}
+
+void ProvingService::report_committed_height() {
+  const HolderContext& holder = context_.holder;
+  const Height height = std::min(context_.pipeline.get_committed_height(), leased_height_);
+  if (view_ == 0 || std::exchange(reported_height_, height) == height) return;
+  if (scheduler_) return scheduler_->handle_commit_report(holder.self_index, height);
+  const auto& producers = holder.chain->membership.producers;
+  const auto is_neighbor = [&](uint32_t index) {
+    return index != holder.self_index && producers[index].failure_domain == producers[holder.self_index].failure_domain;
+  };
+  if (leader_index_ != holder.self_index && !producers[holder.self_index].is_archive &&
+      std::ranges::any_of(holder.chain->leader_candidates, is_neighbor))
+    holder.peers.send(leader_index_, Channel::proving, encode_shared<ProvingMessage>(CommitReport{height}));
 }
 
 void ProvingService::update_proven_height() {
@@ -129,8 +142,13 @@ Status ProvingService::handle_message(NodeId peer, ByteSpan message) {
   auto decoded = decode<ProvingMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
   if (const auto* grant = std::get_if<LeaseGrant>(&*decoded)) return handle_grant(peer.index, *grant);
-  auto& [proof, pace_percent] = std::get<ProofAnnouncement>(*decoded);
-  table_.handle_announcement(peer.index, proof.statement.begin.sealed_block.height + 1, pace_percent);
+  if (const auto* report = std::get_if<CommitReport>(&*decoded)) {
+    if (scheduler_) scheduler_->handle_commit_report(peer.index, report->height);
+    return {};
+  }
+  auto& [proof, report] = std::get<ProofAnnouncement>(*decoded);
+  table_.handle_announcement(peer.index, proof.statement.begin.sealed_block.height + 1,
+                             proof.statement.begin.transaction_index, report);
   return proofs_.handle_announcement(peer.index, std::move(proof));
 }
 
@@ -146,8 +164,8 @@ Status ProvingService::handle_grant(uint32_t sender_index, const LeaseGrant& gra
     return {};
   }
   for (const Lease& lease : grant.leases) {
-    if (lease.producer_index >= context_.holder.peers.get_count() || lease.range.begin >= lease.range.end ||
-        lease.range.end > block_transaction_count_max - lease.extra_weight) {
+    if (std::max(lease.producer_index, lease.get_owner_index()) >= context_.holder.peers.get_count() ||
+        lease.range.begin >= lease.range.end || lease.range.end > block_transaction_count_max - lease.extra_weight) {
       return make_error("lease_invalid", "lease of transactions {} to {} to producer {} is out of range",
                         lease.range.begin, lease.range.end, lease.producer_index);
     }
@@ -163,6 +181,7 @@ Status ProvingService::handle_grant(uint32_t sender_index, const LeaseGrant& gra
 void ProvingService::apply_grant(const LeaseGrant& grant) {
   leased_height_ = std::max(leased_height_, std::min(grant.leased_height, grant.block.height));
   for (const Lease& lease : grant.leases) {
+    if (lease.get_owner_index() == context_.holder.self_index) are_provers_lent_ = lease.lender_index.has_value();
     if (lease.producer_index == context_.holder.self_index) worker_.add_lease(grant.block, lease);
   }
 }
@@ -177,7 +196,8 @@ std::optional<Height> ProvingService::find_unleased_height() const {
   // A process that has seen no grant may have started after this block's.
   if (leased_height_ == 0 || provers_.count_owned_threads() == 0 || worker_.has_leases() ||
       table_.get_lessees().is_late(context_.holder.self_index) || !context_.is_provable(height) ||
-      table_.has_leases_above(height - 1) || context_.proofs.find_piece(context_.get_block(height), 0)) {
+      !context_.is_within_rewind_limit(height, get_proven_height()) || table_.has_leases_above(height - 1) ||
+      context_.proofs.find_piece(context_.get_block(height), 0)) {
     return std::nullopt;
   }
   return height;

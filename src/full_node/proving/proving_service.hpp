@@ -49,7 +49,10 @@ class ProvingService {
   Height get_proven_height() const { return std::max(proven_height_, context_.pipeline.get_finalized_height()); }
   /// Returns the height up to which no lease of this producer needs the state tree any more.
   Height get_commit_target() const;
-  uint32_t count_preferred_threads() const { return provers_.count_preferred_threads(); }
+  /// While its provers are lent, this producer has no jobs with which a straggler could show its recovery.
+  uint32_t count_preferred_threads() const {
+    return are_provers_lent_ ? provers_.count_owned_threads() : provers_.count_preferred_threads();
+  }
   /// Returns true if the oldest unproven block has waited far too long although a prover works, and proving is
   /// not slow here. An honest leader would have leased it to this producer.
   bool is_leader_stalling() const;
@@ -64,6 +67,8 @@ class ProvingService {
   Status handle_grant(uint32_t sender_index, const LeaseGrant& grant);
   void apply_grant(const LeaseGrant& grant);
   void note_progress();
+  /// Sends a CommitReport if another producer could lend its provers to this one.
+  void report_committed_height();
   void update_proven_height();
 
   ProverPool provers_;
@@ -81,6 +86,9 @@ class ProvingService {
   uint32_t leader_index_ = 0;
   Height proven_height_ = 0;
   Height leased_height_ = 0;
+  Height reported_height_ = 0;
+  /// True if the latest lease for the provers of this producer went to another.
+  bool are_provers_lent_ = false;
   uint64_t seen_proof_count_ = 0;
   /// The last time that a block was proven, the view changed, or no block could be proven.
   TimePoint progress_time_;

@@ -48,7 +48,7 @@ double WorkerTracker::Assignment::compute_slowdown(TimePoint time) const {
 }
 
 double WorkerTracker::Assignment::compute_delay_seconds(TimePoint time) const {
-  return Seconds(time - start_time - expected_duration).count();
+  return Seconds(time - start_time - expected_duration - queue_error).count();
 }
 
 void WorkerTracker::set_pace(uint32_t worker_index, uint16_t pace_percent) {
@@ -60,7 +60,8 @@ double WorkerTracker::get_pace(uint32_t worker_index) const {
 }
 
 WorkerTracker::AssignmentId WorkerTracker::add_assignment(uint32_t worker_index, const WorkEstimate& estimate,
-                                                          Duration grace_period) {
+                                                          Duration grace_period,
+                                                          std::optional<uint32_t> borrower_index) {
   Worker& worker = workers_[worker_index];
   const TimePoint now = scheduler_.get_time();
   const TimePoint start_time = now + grace_period;
@@ -72,10 +73,24 @@ WorkerTracker::AssignmentId WorkerTracker::add_assignment(uint32_t worker_index,
     const Assignment& previous = worker.assignments.rbegin()->second;
     expected_duration = std::max(expected_duration, previous.start_time + previous.expected_duration - start_time);
   }
-  worker.assignments[++assignment_count_] = {start_time, expected_duration, paced.busy_time, estimate.is_merge};
+  worker.assignments[++assignment_count_] = {
+      start_time, expected_duration, paced.busy_time, estimate.is_merge, borrower_index, now, queue_time};
   worker.busy_until = now + queue_time + paced.busy_time;
-  postpone_probe(worker, estimate.duration);
+  if (!borrower_index) postpone_probe(worker, estimate.duration);
   return {worker_index, assignment_count_};
+}
+
+void WorkerTracker::correct_queue_time(AssignmentId id, Duration queue_time) {
+  Worker& worker = workers_[id.worker_index];
+  Assignment& delivered = worker.assignments.at(id.sequence);
+  queue_time = std::min(queue_time, scheduler_.get_time() - delivered.add_time);
+  delivered.queue_error = queue_time - delivered.queue_time;
+  // The report of a later assignment already includes this one.
+  if (id.sequence < worker.reported_sequence) return;
+  worker.reported_sequence = id.sequence;
+  worker.busy_until = delivered.add_time + queue_time;
+  for (auto entry = worker.assignments.find(id.sequence); entry != worker.assignments.end(); ++entry)
+    worker.busy_until = std::max(worker.busy_until, entry->second.add_time) + entry->second.busy_time;
 }
 
 void WorkerTracker::finish_assignment(AssignmentId id) {
@@ -117,7 +132,8 @@ void WorkerTracker::record_result(Worker& worker, const Assignment& assignment) 
       std::chrono::duration<double>(now - std::exchange(worker.sample_time, now)) / probe_interval_min;
   worker.slowdown += error * std::clamp(age_weight, error > 0 ? 1.0 / 2 : 1.0 / 8, 3.0 / 4);
   if (!assignment.is_merge) record_delay(worker, assignment);
-  if (worker.is_late && assignment.start_time >= worker.change_time && !exceeds_timeout(worker, assignment, now)) {
+  if (worker.is_late && !assignment.borrower_index && assignment.start_time >= worker.change_time &&
+      !exceeds_timeout(worker, assignment, now)) {
     worker.is_late = false;
     worker.change_time = now;
     worker.slowdown = assignment.compute_slowdown(now);
@@ -170,7 +186,7 @@ void WorkerTracker::handle_tick(std::span<const uint32_t> peer_indexes) {
     for (auto& [sequence, assignment] : workers_[index].assignments) {
       if (assignment.is_overdue || !exceeds_timeout(workers_[index], assignment, time)) continue;
       assignment.is_overdue = true;
-      mark_late(index);
+      mark_late(assignment.borrower_index.value_or(index));
     }
   }
 }
@@ -228,8 +244,9 @@ bool WorkerTracker::is_straggler(uint32_t worker_index) const {
 }
 
 bool WorkerTracker::should_repeat(AssignmentId id, std::optional<uint32_t> target_index) const {
-  const Worker& worker = workers_[id.worker_index];
-  return worker.assignments.at(id.sequence).is_overdue || (worker.is_late && !(target_index && is_late(*target_index)));
+  const Assignment& assignment = workers_[id.worker_index].assignments.at(id.sequence);
+  return assignment.is_overdue ||
+         (is_late(assignment.borrower_index.value_or(id.worker_index)) && !(target_index && is_late(*target_index)));
 }
 
 Duration WorkerTracker::estimate_queue_time(uint32_t worker_index) const {
@@ -273,6 +290,12 @@ Duration WorkerTracker::estimate_start_delay(uint32_t worker_index, Duration dur
   return delay + std::chrono::duration_cast<Duration>((outstanding_time - delay) * weight);
 }
 
+ThreadGroup WorkerTracker::get_thread_group(uint32_t worker_index, uint32_t thread_count, Duration duration) const {
+  const Duration start_delay = estimate_start_delay(worker_index, duration);
+  const Duration delay = std::min(estimate_excess_delay(worker_index, duration), start_delay);
+  return {delay, thread_count, get_pace(worker_index), start_delay - delay};
+}
+
 bool WorkerTracker::is_probe_due(uint32_t worker_index, bool has_backlog) const {
   const Worker& worker = workers_[worker_index];
   const Duration backoff = worker.is_late && !has_backlog ? worker.probe_backoff : Duration();
@@ -280,9 +303,12 @@ bool WorkerTracker::is_probe_due(uint32_t worker_index, bool has_backlog) const 
          scheduler_.get_time() >= worker.next_probe_time + backoff;
 }
 
-void WorkerTracker::start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate) {
+void WorkerTracker::start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate,
+                                std::optional<uint32_t> borrower_index) {
   Worker& worker = workers_[worker_index];
-  worker.probe = {probe_id, Assignment{scheduler_.get_time(), apply_pace(estimate, get_pace(worker_index)).duration}};
+  worker.probe = {probe_id, Assignment{.start_time = scheduler_.get_time(),
+                                       .expected_duration = apply_pace(estimate, get_pace(worker_index)).duration,
+                                       .borrower_index = borrower_index}};
   postpone_probe(worker, estimate.duration);
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "proving/cost_model.hpp"
+#include "proving/load_balance.hpp"
 
 namespace proofledger {
 
@@ -28,8 +29,13 @@ class WorkerTracker {
   void set_worker_count(size_t worker_count) { workers_.resize(worker_count); }
   /// Records what the worker reports about its threads, or what its link permits.
   void set_pace(uint32_t worker_index, uint16_t pace_percent);
-  /// The timeout starts after `grace_period`, which does not count as the worker's delay.
-  AssignmentId add_assignment(uint32_t worker_index, const WorkEstimate& estimate, Duration grace_period = {});
+  /// The timeout starts after `grace_period`, which does not count as the worker's delay. If the worker at
+  /// `borrower_index` uses the threads, only that one's lateness depends on the assignment.
+  AssignmentId add_assignment(uint32_t worker_index, const WorkEstimate& estimate, Duration grace_period = {},
+                              std::optional<uint32_t> borrower_index = std::nullopt);
+  /// Replaces the estimated queue before a delivered assignment by the one that the worker reports. That corrects
+  /// estimate_queue_time() and the worker's delay, but extends no timeout. Call it before finish_assignment().
+  void correct_queue_time(AssignmentId id, Duration queue_time);
   /// Records that the worker has delivered a valid result.
   void finish_assignment(AssignmentId id);
   /// For workers that wait for no input but their assignments. Shortens the timeouts of those that have been silent
@@ -66,12 +72,15 @@ class WorkerTracker {
   Duration estimate_excess_delay(uint32_t worker_index, Duration duration) const;
   /// Returns the delay by which workers are ranked for work of `duration`.
   Duration estimate_start_delay(uint32_t worker_index, Duration duration) const;
+  /// Describes `thread_count` threads of the worker, for work of `duration`.
+  ThreadGroup get_thread_group(uint32_t worker_index, uint32_t thread_count, Duration duration) const;
 
   /// Returns true if the worker gets no work because it is late or slow, and should be measured again. With a backlog,
   /// its capacity is worth more than the delay of one block, so earlier lateness does not count.
   bool is_probe_due(uint32_t worker_index, bool has_backlog) const;
   /// Replaces the worker's previous probe.
-  void start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate);
+  void start_probe(uint32_t worker_index, uint64_t probe_id, const WorkEstimate& estimate,
+                   std::optional<uint32_t> borrower_index = std::nullopt);
   /// Has no effect unless `probe_id` is that of the worker's probe.
   void finish_probe(uint32_t worker_index, uint64_t probe_id);
 
@@ -81,6 +90,12 @@ class WorkerTracker {
     Duration expected_duration{};
     Duration busy_time{};
     bool is_merge = false;
+    std::optional<uint32_t> borrower_index;
+    /// Without the grace period.
+    TimePoint add_time;
+    /// The estimated queue at `add_time`, and by how much the reported one exceeds that.
+    Duration queue_time{};
+    Duration queue_error{};
     bool is_overdue = false;
     /// Its worker is silent, while another has finished later and longer work in time. So no common stall delays it.
     bool is_overtaken = false;
@@ -93,6 +108,8 @@ class WorkerTracker {
     std::map<uint64_t, Assignment> assignments;
     std::optional<std::pair<uint64_t, Assignment>> probe;
     TimePoint busy_until;
+    /// The latest assignment whose queue it has reported.
+    uint64_t reported_sequence = 0;
     double slowdown = 1;
     double pace = 1;
     /// The moving averages of what its results take beyond their expected duration, and of the absolute error of that.
