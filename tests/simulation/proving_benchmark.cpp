@@ -172,9 +172,11 @@ class ProvingBenchmark {
     ProvingBenchmarkReport report = measure_interval();
     const size_t last_index = samples_.size() - 1;
     client_rate_ = 0;
+    const TimePoint load_end_time = simulator_.get_time();
     run_for(300ms);
     run_until("all transfers are final",
               [&] { return samples_.back().finalized_count == samples_.back().ordered_count; });
+    report.drain_ms = static_cast<double>((simulator_.get_time() - load_end_time) / 1ms);
 
     const std::vector<double> latencies = compute_sorted_latencies(first_index, last_index, &Sample::proven_count);
     PROOFLEDGER_CHECK(!latencies.empty(), "no transfer was ordered in {} ms", options_.duration / 1ms);
@@ -231,9 +233,12 @@ class ProvingBenchmark {
     return time;
   }
 
+  bool is_leader_killed() const {
+    return options_.fault == ProvingFault::killed_leader || options_.fault == ProvingFault::erased_leader;
+  }
+
   void run_for(Duration duration) {
-    const bool is_leader_killed = options_.fault == ProvingFault::killed_leader;
-    const ClusterMember& observed = members_[is_leader_killed ? deployment_.chain.get_leader(2) : leader_index_];
+    const ClusterMember& observed = members_[is_leader_killed() ? deployment_.chain.get_leader(2) : leader_index_];
     for (; duration > 0s; duration -= options_.sample_interval) {
       simulator_.run_for(options_.sample_interval);
       auto numbers = observed.get_status().numbers;
@@ -258,7 +263,11 @@ class ProvingBenchmark {
     const ProvingFault fault = options_.fault;
     SimulatedHost& lessee = get_faulty_lessee();
     SimulatedNetwork& network = simulator_.get_network();
-    if (fault == killed_leader) members_[leader_index_].host.crash();
+    if (is_leader_killed()) members_[leader_index_].host.crash();
+    if (fault == erased_leader) {
+      members_[leader_index_].host.get_file_system().erase();
+      simulator_.schedule(1s, [this] { members_[leader_index_].restart(); });
+    }
     if (fault == paused_prover || fault == slow_and_paused_provers) get_prover(leader_index_ + 10).host.pause();
     if (fault == paused_lessee) lessee.pause();
     if (fault == slow_lessee) lessee.settings.job_duration = {5ms, 15ms};

@@ -18,6 +18,8 @@ enum class ProvingFault : uint8_t {
   paused_prover,
   slow_and_paused_provers,
   killed_leader,
+  /// It is killed, and starts again a second later with an empty disk.
+  erased_leader,
   paused_lessee,
   /// It stays responsive, but ignores its leases.
   idle_lessee,
@@ -84,6 +86,8 @@ struct ProvingBenchmarkReport {
   double ordered_rate = 0;
   /// Most transfers that were ordered but not final, over the whole run.
   uint64_t peak_tail_size = 0;
+  /// From the end of the load until every ordered transfer is final; at least 300.
+  double drain_ms = 0;
   /// The mean of each histogram of the proving stage, over all nodes and the whole run.
   std::map<std::string, double> step_means_ms;
 };

@@ -18,6 +18,7 @@ int run_program(int argc, const char* const* argv) {
                                                    {"paused", ProvingFault::paused_prover},
                                                    {"slow-and-paused", ProvingFault::slow_and_paused_provers},
                                                    {"killed-leader", ProvingFault::killed_leader},
+                                                   {"erased-leader", ProvingFault::erased_leader},
                                                    {"paused-lessee", ProvingFault::paused_lessee},
                                                    {"idle-lessee", ProvingFault::idle_lessee},
                                                    {"slow-lessee", ProvingFault::slow_lessee},
@@ -31,6 +32,7 @@ int run_program(int argc, const char* const* argv) {
   int64_t warm_up_ms = options.warm_up_duration / 1ms;
   int64_t block_interval_ms = producer.block_interval / 1ms;
   int64_t validator_latency_ms = options.validator_latency / 1ms;
+  int64_t queue_delay_max_ms = producer.queue_delay_max / 1ms;
   bool has_header = false;
   bool prints_steps = false;
   CLI::App app("Measures the proving pipeline of the reference deployment in virtual time.");
@@ -47,6 +49,8 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--merge-arity", producer.merge_arity, "Most children of a merge")->check(CLI::Range(2, 16));
   app.add_option("--block-interval-ms", block_interval_ms, "Interval between blocks")->check(CLI::Range(1, 1000));
   app.add_option("--unproven-transfers-max", producer.unproven_transfers_max, "Limit of the tail; 0 derives it");
+  app.add_option("--queue-delay-max-ms", queue_delay_max_ms, "Queue delay from which ingress refuses transfers")
+      ->check(CLI::Range(1, 3'600'000));
   app.add_option("--tail-memory-max-mib", producer.tail_memory_max_mib, "Memory budget of the derived limit");
   app.add_option("--fault", fault_name, "Fault to inject")->check(CLI::IsMember(faults));
   app.add_option("--profile", options.profile_name, "Proof profile")
@@ -71,6 +75,7 @@ int run_program(int argc, const char* const* argv) {
   options.warm_up_duration = 1ms * warm_up_ms;
   options.validator_latency = 1ms * validator_latency_ms;
   producer.block_interval = 1ms * block_interval_ms;
+  producer.queue_delay_max = 1ms * queue_delay_max_ms;
   const ProvingBenchmarkReport report = run_proving_benchmark(options);
   if (prints_steps) {
     for (const auto& [name, mean_ms] : report.step_means_ms) fmt::print(stderr, "{} {:.1f} ms\n", name, mean_ms);
@@ -80,14 +85,15 @@ int run_program(int argc, const char* const* argv) {
         "seed,scale,rate,duration_ms,fault,block_interval_ms,segment_size,merge_arity,p50_ms,p99_ms,"
         "merge_overhead_percent,utilization_percent,goodput,repeated_core_seconds,leader_utilization_percent,"
         "finality_p50_ms,finality_p99_ms,delayed_load_ms,finalized_rate,validator_mbit_s,ordered_rate,peak_tail_"
-        "size\n");
+        "size,drain_ms\n");
   }
-  fmt::print("{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f},{},{},{:.0f},{:.0f},{:.2f},{:.0f},{}\n",
-             options.seed, options.scale, options.transfers_per_second, duration_ms, fault_name, block_interval_ms,
-             producer.segment_size, producer.merge_arity, report.latency_p50_ms, report.latency_p99_ms,
-             report.merge_overhead_percent, report.utilization_percent, report.goodput, report.repeated_core_seconds,
-             report.leader_utilization_percent, report.finality_p50_ms, report.finality_p99_ms, report.delayed_load_ms,
-             report.finalized_rate, report.validator_mbit_s, report.ordered_rate, report.peak_tail_size);
+  fmt::print(
+      "{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f},{},{},{:.0f},{:.0f},{:.2f},{:.0f},{},{}\n",
+      options.seed, options.scale, options.transfers_per_second, duration_ms, fault_name, block_interval_ms,
+      producer.segment_size, producer.merge_arity, report.latency_p50_ms, report.latency_p99_ms,
+      report.merge_overhead_percent, report.utilization_percent, report.goodput, report.repeated_core_seconds,
+      report.leader_utilization_percent, report.finality_p50_ms, report.finality_p99_ms, report.delayed_load_ms,
+      report.finalized_rate, report.validator_mbit_s, report.ordered_rate, report.peak_tail_size, report.drain_ms);
   return 0;
 }
 
