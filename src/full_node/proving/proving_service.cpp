@@ -195,6 +195,7 @@ std::optional<Height> ProvingService::find_unleased_height() const {
   const Height height = std::max(get_proven_height(), leased_height_) + 1;
   // A process that has seen no grant may have started after this block's.
   if (leased_height_ == 0 || provers_.count_owned_threads() == 0 || worker_.has_leases() ||
+      (are_provers_lent_ && table_.get_leased_count(context_.holder.self_index) > 0) ||
       table_.get_lessees().is_late(context_.holder.self_index) || !context_.is_provable(height) ||
       !context_.is_within_rewind_limit(height, get_proven_height()) || table_.has_leases_above(height - 1) ||
       context_.proofs.find_piece(context_.get_block(height), 0)) {
