@@ -918,10 +918,11 @@ components:
              account_limit_reached, sender_frozen, recipient_frozen, unknown_account, wrong_cosigner_key, not_issuer,
              supply_limit_reached, not_compliance_authority, unchanged, aborted, cancelled, cosigner_id_used,
              import_required, format_not_accepted, reservation_limit_reached, unknown_reservation, not_resolver,
-             reservation_captured, reservation_voided, reservation_expired]
+             reservation_captured, reservation_voided, reservation_expired, not_recovery_account, recovery_not_requested,
+             recovery_delay_pending, hot_key_limit_reached]
     Transaction:
       description: |
-        docs/internals/ledger.md defines the signed bytes. Format 1 has `nonce`, and no `format`, `generation`, `payment` or
+        docs/internals/ledger.md defines the signed bytes. Format 1 has `nonce`, and no `format`, `generation`, `payment`, `approvals` or
         `expiry_time_ms`. Format 2 has `generation`, exactly one of `nonce` and `payment`, and a `currency` with each amount.
       type: object
       required: [sender, expiry_height, operation, public_key, signature]
@@ -937,6 +938,7 @@ components:
         operation: {$ref: "#/components/schemas/Operation"}
         public_key: {$ref: "#/components/schemas/Bytes32"}
         signature: {type: string, pattern: "^[0-9a-fA-F]{128}$"}
+        approvals: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Approval"}}
     Operation:
       oneOf:
         - {$ref: "#/components/schemas/Transfer"}
@@ -955,6 +957,11 @@ components:
         - {$ref: "#/components/schemas/Reserve"}
         - {$ref: "#/components/schemas/CaptureReservation"}
         - {$ref: "#/components/schemas/ReleaseReservation"}
+        - {$ref: "#/components/schemas/SetRecovery"}
+        - {$ref: "#/components/schemas/ReplaceLostKey"}
+        - {$ref: "#/components/schemas/CancelRecovery"}
+        - {$ref: "#/components/schemas/OpenRecoverableAccount"}
+        - {$ref: "#/components/schemas/SetSigners"}
     Reserve:
       description: Withholds `amount` for 1 ms to 366 days. It needs a `payment`, whose id names the reservation (docs/use/reservations.md).
       type: object
@@ -1000,6 +1007,111 @@ components:
       properties:
         kind: {enum: [void_reservation, expire_reservation]}
         reservation: {$ref: "#/components/schemas/Reservation"}
+    SetRecovery:
+      description: Names or, without `policy`, removes the sender's recovery account (docs/use/key-recovery.md).
+      type: object
+      required: [kind]
+      additionalProperties: false
+      properties:
+        kind: {const: set_recovery}
+        policy: {$ref: "#/components/schemas/RecoveryPolicy"}
+    ReplaceLostKey:
+      description: The sender must be the recovery account of `account_id`.
+      type: object
+      required: [kind, account_id, new_key]
+      additionalProperties: false
+      properties:
+        kind: {enum: [request_recovery, complete_recovery]}
+        account_id: {$ref: "#/components/schemas/Uint32"}
+        new_key: {$ref: "#/components/schemas/Bytes32"}
+    CancelRecovery:
+      description: The sender must be `account_id` or its recovery account.
+      type: object
+      required: [kind, account_id]
+      additionalProperties: false
+      properties:
+        kind: {const: cancel_recovery}
+        account_id: {$ref: "#/components/schemas/Uint32"}
+    OpenRecoverableAccount:
+      type: object
+      required: [kind, owner_key, currency, policy]
+      additionalProperties: false
+      properties:
+        kind: {const: open_recoverable_account}
+        owner_key: {$ref: "#/components/schemas/Bytes32"}
+        currency: {$ref: "#/components/schemas/Currency"}
+        policy: {$ref: "#/components/schemas/RecoveryPolicy"}
+    RecoveryPolicy:
+      description: "`delay_ms` is 1 ms to 366 days, and `delay_block_count` at least 1."
+      type: object
+      required: [recovery_account, delay_ms, delay_block_count]
+      additionalProperties: false
+      properties:
+        recovery_account: {$ref: "#/components/schemas/Uint32"}
+        delay_ms: {$ref: "#/components/schemas/Uint64"}
+        delay_block_count: {$ref: "#/components/schemas/Uint32"}
+    RecoveryRequest:
+      description: A later generation voids it.
+      type: object
+      required: [new_key, generation, due_time_ms, due_height]
+      additionalProperties: false
+      properties:
+        new_key: {$ref: "#/components/schemas/Bytes32"}
+        generation: {$ref: "#/components/schemas/Uint64"}
+        due_time_ms: {$ref: "#/components/schemas/Uint64"}
+        due_height: {$ref: "#/components/schemas/Uint64"}
+    RecoveryState:
+      type: object
+      required: [policy]
+      additionalProperties: false
+      properties:
+        policy: {$ref: "#/components/schemas/RecoveryPolicy"}
+        request: {$ref: "#/components/schemas/RecoveryRequest"}
+    SetSigners:
+      description: Replaces the sender's signers, and its key, which becomes the hot key (docs/use/signers.md). A policy without keys removes them.
+      type: object
+      required: [kind, policy, new_key]
+      additionalProperties: false
+      properties:
+        kind: {const: set_signers}
+        policy: {$ref: "#/components/schemas/SignerPolicy"}
+        new_key: {$ref: "#/components/schemas/Bytes32"}
+    SignerPolicy:
+      description: The keys ascend. Without a hot key, its limit and period are 0.
+      type: object
+      required: [keys, threshold, hot_key_limit, hot_key_period_ms]
+      additionalProperties: false
+      properties:
+        keys: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Bytes32"}}
+        threshold: {$ref: "#/components/schemas/Uint32"}
+        hot_key_limit: {$ref: "#/components/schemas/Uint64"}
+        hot_key_period_ms: {$ref: "#/components/schemas/Uint64"}
+    SignerState:
+      description: The hot key has paid `spent_amount` in the period from `period_start_ms`.
+      type: object
+      required: [policy, period_start_ms, spent_amount]
+      additionalProperties: false
+      properties:
+        policy: {$ref: "#/components/schemas/SignerPolicy"}
+        period_start_ms: {$ref: "#/components/schemas/Uint64"}
+        spent_amount: {$ref: "#/components/schemas/Uint64"}
+    AccountControls:
+      description: Absent if the account has neither.
+      type: object
+      additionalProperties: false
+      properties:
+        signers: {$ref: "#/components/schemas/SignerState"}
+        recovery: {$ref: "#/components/schemas/RecoveryState"}
+    Approval:
+      description: The consent of one of the signers of the sender or of a cosigner. docs/reference/formats.md defines its message.
+      type: object
+      required: [account_id, expiry_time_ms, public_key, signature]
+      additionalProperties: false
+      properties:
+        account_id: {$ref: "#/components/schemas/Uint32"}
+        expiry_time_ms: {$ref: "#/components/schemas/Uint64"}
+        public_key: {$ref: "#/components/schemas/Bytes32"}
+        signature: {type: string, pattern: "^[0-9a-fA-F]{128}$"}
     IdMaintenance:
       description: Fails the transaction's attempt, cancels its id, or advances the sender's mode.
       type: object
@@ -1697,6 +1809,7 @@ components:
             count: {type: integer, minimum: 1, maximum: 65536}
             amount: {$ref: "#/components/schemas/Uint64"}
             root: {$ref: "#/components/schemas/Bytes32"}
+        controls: {$ref: "#/components/schemas/AccountControls"}
     AccountSection:
       type: object
       required: [type, hash]

@@ -1,6 +1,7 @@
 export { Client, type ClientOptions, type TransactionKey } from "./client.js";
 export { LedgerError, LostBlockError, UnresolvedError, VerificationError } from "./errors.js";
 export type { AccountMode, AccountProof, IdProof } from "./format/account.js";
+export type { RecoveryState, SignerState } from "./format/controls.js";
 export type { Operation } from "./format/operation.js";
 export { derivePaymentId, type PaymentAttempt } from "./format/payment-id.js";
 export { formatPublicKey, parsePublicKey } from "./format/public-key.js";
@@ -9,6 +10,8 @@ export { encodeReference, formatReference } from "./format/reference.js";
 export { findReservation, type Reservation } from "./format/reservation.js";
 export { type AccountName, formatAddress, formatAmount, parseAccountName, parseAmount } from "./format/text.js";
 export {
+  type Approval,
+  getApprovalMessage,
   getCosigningMessage,
   getSigningMessage,
   type Transaction,
@@ -25,6 +28,13 @@ export type { FinalIds } from "./verification/id-proof.js";
 export type { FinalAccount, FinalOutcome } from "./verification/proofs.js";
 export type { FinalRegistry } from "./verification/registry.js";
 export { type TrustOptions, Verifier } from "./verifier.js";
+export type {
+  CancelRecoveryRequest,
+  HotKeyOptions,
+  RecoveryKeyRequest,
+  SetRecoveryRequest,
+  SetSignersRequest,
+} from "./wallet/control-requests.js";
 export type { AtomicTransferRequest, Cosigner, FreezeRequest, Leg, SupplyRequest } from "./wallet/currency-requests.js";
 export { deriveReference } from "./wallet/intent.js";
 // eslint-disable-next-line @typescript-eslint/no-deprecated
@@ -34,6 +44,7 @@ export type {
   KeyRequest,
   OpenAccountRequest,
   PaymentRequest,
+  RecoveryOptions,
   RotateKeyRequest,
 } from "./wallet/requests.js";
 export type { CaptureRequest, ReserveRequest, VoidRequest } from "./wallet/reservation-requests.js";

@@ -4,7 +4,9 @@ import { promisify } from "node:util";
 
 import { LedgerError } from "./errors.js";
 import { encodeValue, uint32 } from "./format/codec.js";
+import { signerCountMax } from "./format/controls.js";
 import { hashBytes } from "./format/hash.js";
+import { encodePublicKey } from "./format/public-key.js";
 import type { UnsignedTransaction } from "./format/transaction.js";
 import { type AccountName, parseAccountName } from "./format/text.js";
 
@@ -13,9 +15,23 @@ export interface Signer {
   readonly publicKey: Uint8Array;
   /**
    * Returns the RFC 8032 signature of the 32-byte `message`. Calls may overlap.
-   * A service with a signing policy can recompute `message` from `transaction` with `getSigningMessage`.
+   * A service with a signing policy can recompute `message` from `transaction` with `getSigningMessage`, or as an
+   * approver with `getApprovalMessage`.
    */
   sign(message: Uint8Array, transaction: UnsignedTransaction): Uint8Array | Promise<Uint8Array>;
+}
+
+/** Returns a copy of `approvers`, which must be distinct signers. `code` is that of the error. */
+export function copyApprovers(code: string, name: string, approvers: readonly Signer[] = []): Signer[] {
+  const copies = Array.isArray(approvers) ? Array.from<Partial<Signer> | undefined>(approvers) : [undefined];
+  if (copies.length > signerCountMax || copies.some((approver) => typeof approver?.sign !== "function")) {
+    throw new LedgerError(code, `${name} is not an array of at most ${signerCountMax} of Signer`);
+  }
+  const keys = (copies as Signer[]).map(({ publicKey }, index) =>
+    encodePublicKey(`${name}[${index}].publicKey`, publicKey),
+  );
+  if (new Set(keys).size < keys.length) throw new LedgerError(code, `${name} has a key twice`);
+  return copies as Signer[];
 }
 
 /** The DER encoding of an Ed25519 private key up to its seed (RFC 8410). */

@@ -3,6 +3,7 @@
 #include "fuzz/targets.hpp"
 #include "governance/registry_change.hpp"
 #include "ledger/partial_ids.hpp"
+#include "payout/payout_approval.hpp"
 #include "support/test_ledger.hpp"
 #include "wallet/transaction_draft.hpp"
 
@@ -72,6 +73,43 @@ std::vector<Transaction> make_format_2_transactions() {
   return transactions;
 }
 
+std::vector<Transaction> make_control_transactions() {
+  const auto get_key = [](uint32_t index) { return make_test_wallet_key(index).get_public_key(); };
+  SetSigners change{{{get_key(8), get_key(9)}, 2, 10, 1000}, get_key(1)};
+  std::ranges::sort(change.policy.keys);
+  const std::vector<std::pair<AccountId, Operation>> operations{
+      {0, OpenRecoverableAccount{get_key(4), test_currency, {2, 1, 1}}},
+      {1, SetRecovery{RecoveryPolicy{2, 1, 1}}},
+      {1, change},
+      {1, Transfer{2, 7}},
+      {2, AtomicTransfer{{{1, 2, 3}}}},
+      {2, RequestRecovery{1, get_key(7)}},
+      {2, CompleteRecovery{1, get_key(7)}},
+      {1, CancelRecovery{1}}};
+  std::vector<Transaction> transactions;
+  transactions.reserve(operations.size());
+  for (const auto& [sender, operation] : operations)
+    transactions.push_back(sign_test_format_2(get_chain()->chain_id, {sender, transactions.size(), 9, operation}));
+  Transaction& approved = transactions.back();
+  for (const uint32_t index : {8U, 9U})
+    add_approval(approved, make_approval(approved, get_chain()->chain_id, 1, make_test_wallet_key(index)));
+  approved = sign_test_format_2(get_chain()->chain_id, approved);
+  return transactions;
+}
+
+/// Signs each approval again, with one of the two signers of make_control_transactions().
+void renew_approvals(Transaction& transaction) {
+  std::vector approvals(get_approvals(transaction).begin(), get_approvals(transaction).end());
+  for (Approval& approval : approvals) {
+    const SigningKey key =
+        make_test_wallet_key(approval.public_key == make_test_wallet_key(8).get_public_key() ? 8 : 9);
+    const Hash message =
+        compute_approval_message(transaction, get_chain()->chain_id, approval.account_id, approval.expiry_time_ms);
+    approval = {approval.account_id, approval.expiry_time_ms, key.get_public_key(), key.sign(message.bytes)};
+  }
+  set_approvals(transaction, std::move(approvals));
+}
+
 /// Inside a block, a producer may claim any state.
 struct InventedState {
   std::vector<Account> accounts;
@@ -82,7 +120,15 @@ struct InventedState {
 std::vector<InventedState> make_states() {
   const Registry registry{
       1, get_chain()->genesis.currencies, {{Role::issuer, 0, test_currency}, {Role::compliance_authority, 0}}};
+  std::vector<Account> recovering_accounts = make_test_accounts(account_count);
+  const RecoveryRequest request{recovering_accounts[0].key};
+  recovering_accounts[3].controls =
+      OptionalControls({SignerState{{{request.new_key}, 1}}, RecoveryState{{2, 1, 1}, request}});
+  std::vector<Transaction> control_transactions = make_control_transactions();
+  control_transactions.push_back(
+      sign_test_format_2(get_chain()->chain_id, {2, 20, 9, CompleteRecovery{3, request.new_key}}));
   return {{make_test_accounts(account_count), registry, make_transactions()},
+          {recovering_accounts, registry, control_transactions},
           {make_test_accounts(account_count), registry, make_format_2_transactions()}};
 }
 
@@ -98,6 +144,7 @@ SegmentWitness build_witness(const InventedState& state) {
     if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
       transaction.operation = make_test_registry_change(chain.chain_id, change->delta, 1);
     }
+    if (transaction.format == TransactionFormat::version_2) renew_approvals(transaction);
     witness.transactions.push_back(transaction.format == TransactionFormat::version_1
                                        ? cosign_test_transaction(chain.chain_id, transaction)
                                        : sign_test_format_2(chain.chain_id, transaction));
@@ -123,7 +170,9 @@ bool run_state(const InventedState& state) {
 
 std::vector<Bytes> make_draft_texts() {
   std::vector<Bytes> texts;
-  for (Transaction transaction : make_transactions()) {
+  std::vector<Transaction> transactions = make_transactions();
+  std::ranges::copy(make_control_transactions(), std::back_inserter(transactions));
+  for (Transaction transaction : transactions) {
     for (int copy_index = 0; copy_index < 2; ++copy_index) {
       const std::string text = format_draft_file({get_chain()->chain_id, transaction});
       texts.emplace_back(text.begin(), text.end());
@@ -153,6 +202,18 @@ bool run_draft_text(ByteSpan input) {
   return true;
 }
 
+std::vector<Bytes> make_approval_files() {
+  const std::string content = format_approval_file({.rows = {{{PaymentId{{1}}}}, {{PaymentId{{2}}, 1}}}});
+  return {Bytes(content.begin(), content.end())};
+}
+
+bool run_approval_file(ByteSpan input) {
+  const Result<PayoutApproval> approval = parse_approval_file(as_string_view(input));
+  PROOFLEDGER_ASSERT(!approval || format_approval_file(*approval) == as_string_view(input),
+                     "an approval has two encodings");
+  return approval.has_value();
+}
+
 std::vector<Bytes> make_change_texts() {
   const std::string text =
       format_change_file(RegistryChangeFile{get_chain()->chain_id, make_change(), encode(std::vector<Handover>())});
@@ -171,6 +232,7 @@ bool run_change_text(ByteSpan input) {
 std::vector<FuzzTarget> list_registry_targets() {
   return {make_value_target<InventedState>("invented_state", make_states, run_state),
           {"draft_file", make_draft_texts, run_draft_text},
+          {"payout_approval_file", make_approval_files, run_approval_file},
           {"registry_change_file", make_change_texts, run_change_text}};
 }
 

@@ -38,6 +38,11 @@ void visit_children(Value& value, const Visitor& visit) {
     auto copy = *value;
     visit(copy);
     value = std::move(copy);
+  } else if constexpr (codec_detail::is_instance<Value, HeapOptional>) {
+    if (!value) return;
+    auto copy = *value;
+    visit(copy);
+    value = Value(std::move(copy));
   } else if constexpr (is_sequence<Value> || is_array<Value>) {
     for (auto& element : value) visit(element);
   } else if constexpr (is_instance<Value, std::optional>) {
@@ -117,6 +122,10 @@ class ValueMutator {
       mutate_sequence(value);
     } else if constexpr (is_instance<Value, std::optional>) {
       value ? value.reset() : mutate_value(value.emplace());
+    } else if constexpr (is_instance<Value, HeapOptional>) {
+      typename Value::value_type element;
+      mutate_value(element);
+      value = value ? Value() : Value(std::move(element));
     } else if constexpr (is_instance<Value, std::variant>) {
       constexpr size_t count = std::variant_size_v<Value>;
       boost::mp11::mp_with_index<count>(draw_index(count),

@@ -42,6 +42,12 @@ class CurrentStateTest : public IngressTest {
   const SigningKey new_key = make_test_wallet_key(5);
 };
 
+TEST_F(CurrentStateTest, RefusalForLackOfSignersRequiresFinalSigners) {
+  // The key stays, and only loses its authority.
+  const SetSigners change{{{new_key.get_public_key()}, 1}, make_test_wallet_key(0).get_public_key()};
+  expect_refusal_only_after_finality(sign_format_2({.operation = change}), make_transfer({.nonce = 1}), wrong_key);
+}
+
 TEST_F(CurrentStateTest, ExpiryRequiresAFinalHeight) {
   expect_refusal_only_after_finality(make_transfer(), make_transfer({.nonce = 1, .expiry_height = 1}), expired);
 }

@@ -79,9 +79,13 @@ TEST_F(MembershipChangeTest, ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVer
   const AccountRecord sender;
   const NonceTable nonce_table;
   const ReservationTable reservations;
+  const ControlTable controls;
   const StateReader state{[&](AccountId) { return &sender; },
-                          [&](AccountId) -> const PublicKey& { return transaction.public_key; }, nonce_table,
-                          ledger.executor->get_executed_registry(), reservations};
+                          [&](AccountId) -> const PublicKey& { return transaction.public_key; },
+                          nonce_table,
+                          ledger.executor->get_executed_registry(),
+                          reservations,
+                          controls};
   TransitionContext context{.chain_id = chain.chain_id, .membership = &membership};
   EXPECT_EQ(evaluate_transaction(transaction, context, state), ExecutionResult(SkipReason::invalid_fields));
   context.rules_version = RulesVersion::version_1;

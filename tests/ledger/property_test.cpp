@@ -31,7 +31,8 @@ template <typename Checker>
 void check_random_histories(const LedgerSize& size, const Checker& check_state) {
   EXPECT_TRUE(rc::check([&] {
     RandomLedger random(*rc::gen::resize(100, rc::gen::arbitrary<uint64_t>()),
-                        *rc::gen::resize(100, rc::gen::inRange(size.account_count_min, size.account_count_max + 1)));
+                        *rc::gen::resize(100, rc::gen::inRange(size.account_count_min, size.account_count_max + 1)),
+                        /*draws_controls=*/*rc::gen::resize(100, rc::gen::arbitrary<bool>()));
     Checker checker = check_state;
     for (int step = *rc::gen::resize(100, rc::gen::inRange(1, size.step_count_max + 1)); step > 0; --step) {
       perform_random_step(random);
@@ -53,12 +54,17 @@ bool matches_model(const ReferenceModel& model, AccountId account_id, const std:
   return exists ? account && model.is_consistent_with(account_id, *account) : !account;
 }
 
-TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
-  using enum Outcome;
+struct ReachedResults {
+  /// By kind.
+  std::map<std::string_view, std::set<Outcome>> outcomes;
+  std::set<SkipReason> skip_reasons;
+};
+
+ReachedResults execute_random_ledgers(bool draws_controls) {
   std::map<std::string_view, std::set<Outcome>> outcomes;
   std::set<SkipReason> skip_reasons;
   for (uint32_t seed = 0; seed < 400; ++seed) {
-    RandomLedger random(seed, 3 + seed % 8);
+    RandomLedger random(seed, 3 + seed % 8, draws_controls);
     for (int block_index = 0; block_index < 30; ++block_index) {
       const ExecutedBlockPtr executed = random.append_random_block();
       for (size_t index = 0; const ExecutionResult& result : executed->results.results) {
@@ -69,6 +75,28 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
       }
     }
   }
+  return {outcomes, skip_reasons};
+}
+
+TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfControls) {
+  using enum Outcome;
+  auto outcomes = execute_random_ledgers(/*draws_controls=*/true).outcomes;
+  for (const char* kind : {"transfer", "atomic_transfer", "redeem", "reserve", "capture_reservation"})
+    EXPECT_TRUE(outcomes[kind].contains(hot_key_limit_reached)) << kind;
+  const decltype(outcomes) expected_outcomes{
+      {"set_recovery", {applied, unknown_account}},
+      {"request_recovery", {applied, not_recovery_account, sender_frozen}},
+      {"cancel_recovery", {applied, not_recovery_account, recovery_not_requested}},
+      {"complete_recovery",
+       {applied, not_recovery_account, sender_frozen, recovery_not_requested, recovery_delay_pending}},
+      {"set_signers", {applied}},
+      {"open_recoverable_account", {applied, not_registrar, unknown_currency, unknown_account}}};
+  for (const auto& [kind, expected] : expected_outcomes) EXPECT_EQ(outcomes[kind], expected) << kind;
+}
+
+TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
+  using enum Outcome;
+  const auto [outcomes, skip_reasons] = execute_random_ledgers(/*draws_controls=*/false);
   // account_limit_reached needs 2^32 - 1 accounts, and reservation_limit_reached 65,536 reservations.
   const decltype(outcomes) expected_outcomes{
       {"transfer",

@@ -20,8 +20,9 @@ TestChainOptions make_chain_options(std::span<const Account> accounts) {
 
 }  // namespace
 
-RandomLedger::RandomLedger(uint64_t seed, uint32_t account_count)
+RandomLedger::RandomLedger(uint64_t seed, uint32_t account_count, bool draws_controls)
     : random_(seed),
+      draws_controls_(draws_controls),
       keys_{make_test_wallet_key(0), make_test_wallet_key(1), make_test_wallet_key(2)},
       initial_accounts_(draw_accounts(account_count)),
       chain_(make_chain_options(initial_accounts_)),
@@ -72,6 +73,8 @@ PublicKey RandomLedger::draw_public_key() {
 
 const SigningKey& RandomLedger::draw_signing_key(const ReferenceModel& model, AccountId account_id) {
   if (account_id >= model.get_account_count() || draw_chance(5)) return keys_.front();
+  if (find_signers(model.get_account(account_id).controls) != nullptr && draw_chance(35))
+    return keys_[draw_integer<size_t>(0, keys_.size() - 1)];
   return *std::ranges::find(keys_, model.get_account(account_id).key, &SigningKey::get_public_key);
 }
 
@@ -226,6 +229,8 @@ void RandomLedger::draw_format_2_fields(const ReferenceModel& model, AccountMode
     if (draw_chance(90)) transaction.payment = {is_beginning != draw_chance(5) ? begin_import_id : enable_ids_id};
   } else if (mode == AccountMode::ids && draw_chance(35)) {
     draw_reservation_kind(model, transaction);
+  } else if (draws_controls_ && draw_chance(45)) {
+    draw_control_kind(model, transaction);
   }
   if (transaction.payment) transaction.nonce = no_nonce;
 }
@@ -253,6 +258,7 @@ void RandomLedger::add_signatures(const ReferenceModel& model, Transaction& tran
   if (!cosignatures.empty() && cosignatures.size() < count_max && draw_chance(3))
     cosignatures.push_back(cosignatures.back());
   transaction.operation = replace_cosignatures(operation, cosignatures);
+  if (draws_controls_ && is_format_2) draw_approvals(model, transaction);
 
   const Hash& chain_id = get_chain().chain_id;
   const SigningKey& sender_key = draw_signing_key(model, transaction.sender);

@@ -11,7 +11,8 @@ namespace proofledger {
 /// model of every height.
 class RandomLedger {
  public:
-  RandomLedger(uint64_t seed, uint32_t account_count);
+  /// Only with `draws_controls`, accounts get signers and recovery accounts, which make many transactions invalid.
+  RandomLedger(uint64_t seed, uint32_t account_count, bool draws_controls = false);
 
   /// Returns a value from `minimum` to `maximum` inclusive.
   template <typename Integer>
@@ -51,11 +52,18 @@ class RandomLedger {
   void draw_format_2_fields(const ReferenceModel& model, AccountMode mode, Transaction& transaction);
   /// Replaces the operation, and for an expiry the sender and the id too.
   void draw_reservation_kind(const ReferenceModel& model, Transaction& transaction);
+  // The next four are in random_controls.cpp.
+  RecoveryPolicy draw_recovery_policy(const ReferenceModel& model);
+  SignerPolicy draw_signer_policy();
+  /// Replaces the operation, and for a step of a recovery usually the sender too.
+  void draw_control_kind(const ReferenceModel& model, Transaction& transaction);
+  void draw_approvals(const ReferenceModel& model, Transaction& transaction);
   void add_signatures(const ReferenceModel& model, Transaction& transaction);
   Operation draw_operation(const ReferenceModel& model, Nonce nonce);
   Transaction draw_transaction(const ReferenceModel& model);
 
   std::mt19937_64 random_;
+  bool draws_controls_;
   /// Every account has one of these few keys.
   std::vector<SigningKey> keys_;
   std::vector<Account> initial_accounts_;

@@ -26,7 +26,7 @@ TEST(ReservationSetTest, SectionMatchesTheReference) {
     entries.push_back(make_entry(count - 1));
     const ReservationSet set = decode<ReservationSet>(encode(make_set(count))).value();
     EXPECT_TRUE(set.is_complete());
-    EXPECT_EQ(add_salted_sections({}, 0, set, 7).at(0).hash, hash_reference_reservations(entries, 7));
+    EXPECT_EQ(add_salted_sections({}, 0, set, {}, 7).at(0).hash, hash_reference_reservations(entries, 7));
   }
 }
 

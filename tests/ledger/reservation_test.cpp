@@ -206,7 +206,9 @@ TEST(ReservationLimitTest, ReserveFailsAtTheLimitOfOpenReservations) {
   ReservationTable table;
   table.load_set(0, accounts[0].reservations, record);
   const Registry registry;
-  const StateReader state{[&](AccountId) { return &record; }, /*get_key=*/nullptr, nonce_table, registry, table};
+  const ControlTable controls;
+  const StateReader state{
+      [&](AccountId) { return &record; }, /*get_key=*/nullptr, nonce_table, registry, table, controls};
   EXPECT_EQ(evaluate_reserve(0, {}, state), Outcome::reservation_limit_reached);
   table.load_set(0, {open_reservation_count_max - 1, 1, Hash()}, record);
   EXPECT_EQ(evaluate_reserve(0, {}, state), Outcome::applied);

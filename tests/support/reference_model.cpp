@@ -177,6 +177,10 @@ Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) co
     if (!wallet.reservations.empty()) {
       append_values(sections, uint8_t{1}, hash_reference_reservations(wallet.reservations, wallet.salt));
     }
+    if (const auto& signers = wallet.controls.signers)
+      append_values(sections, uint8_t{2}, hash_values(HashDomain("proofledger signers"), wallet.salt, *signers));
+    if (const auto& recovery = wallet.controls.recovery)
+      append_values(sections, uint8_t{3}, hash_values(HashDomain("proofledger key recovery"), wallet.salt, *recovery));
     if (wallet.entry_count != 0) {
       append_values(sections, uint8_t{4},
                     hash_values(HashDomain("proofledger entry count"), wallet.salt, wallet.entry_count));
@@ -210,6 +214,7 @@ ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainCon
     Wallet wallet{account.key, account.balance, account.currency, account.is_registrar, account.salt};
     wallet.mode = account.mode;
     wallet.entry_count = account.entry_count;
+    if (account.controls) wallet.controls = *account.controls;
     for (Nonce nonce = 0; nonce < account.next_nonce; ++nonce) wallet.used_nonces.insert(nonce);
     for (const NonceRange& range : account.used_nonces) {
       for (Nonce nonce = range.first; nonce <= range.last; ++nonce) wallet.used_nonces.insert(nonce);
@@ -276,7 +281,7 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
   if (transaction.expiry_time_ms > 0 && descriptor.timestamp_ms > transaction.expiry_time_ms)
     return SkipReason::expired;
   const auto* expiry = find_kind<ExpireReservation>(transaction.operation);
-  if (sender.key != transaction.public_key && expiry == nullptr) return SkipReason::wrong_key;
+  if (!can_send(transaction)) return SkipReason::wrong_key;
   if (!is_format_2 && sender.mode != AccountMode::legacy) return SkipReason::format_not_accepted;
   if (payment && !is_reserved(payment->id) && sender.mode != AccountMode::ids) return SkipReason::import_required;
   if (!has_valid_fields(transaction, descriptor.rules_version)) return SkipReason::invalid_fields;
@@ -321,7 +326,7 @@ bool ReferenceModel::has_valid_fields(const Transaction& transaction, RulesVersi
   if (is_format_2 && (rules_version == RulesVersion::version_1 || rules_version == RulesVersion::version_2))
     return false;
   if ((transaction.nonce == UINT64_MAX && !transaction.payment) || !has_valid_ids(transaction)) return false;
-  if (!has_valid_terms(transaction)) return false;
+  if (!has_valid_terms(transaction) || !has_valid_controls(transaction)) return false;
   const Operation& operation = transaction.operation;
   if (const auto payment = find_payment(transaction)) return is_well_formed(*payment, transaction.sender, is_format_2);
   if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
@@ -393,12 +398,12 @@ Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
   return Outcome::applied;
 }
 
-Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
+Outcome ReferenceModel::apply_postings(const Transaction& transaction, const BlockDescriptor& descriptor) {
   const auto [postings, cosignatures] = find_payment(transaction).value();
   const bool is_format_2 = transaction.format == TransactionFormat::version_2;
   for (const Cosignature& cosignature : cosignatures) {
     if (!has_account(cosignature.account_id)) return Outcome::unknown_account;
-    if (wallets_.at(cosignature.account_id).key != cosignature.public_key) return Outcome::wrong_cosigner_key;
+    if (!can_pay(transaction, cosignature.account_id, cosignature.public_key)) return Outcome::wrong_cosigner_key;
     const AccountMode mode = wallets_.at(cosignature.account_id).mode;
     if (!is_format_2 && mode != AccountMode::legacy) return Outcome::format_not_accepted;
     if (cosignature.payment && mode != AccountMode::ids) return Outcome::import_required;
@@ -407,6 +412,11 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
   // The new value of each balance and supply. They are written only after the last posting.
   std::map<Amount*, Amount> new_values;
   const auto get_new_value = [&](Amount& value) -> Amount& { return new_values.emplace(&value, value).first->second; };
+  std::map<AccountId, std::vector<Amount>> signed_debits;
+  for (const auto& [debited_id, credited_id, amount, signed_code, needs_signature] : postings) {
+    if (debited_id && needs_signature) signed_debits[*debited_id].push_back(amount);
+  }
+  std::map<AccountId, AccountControls> new_controls;
   for (const auto& [debited_id, credited_id, amount, signed_code, needs_signature] : postings) {
     if (credited_id && (!has_account(*credited_id) || registry_.is_retired(*credited_id)))
       return Outcome::unknown_recipient;
@@ -423,6 +433,10 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
     if (debited_id) {
       Amount& balance = get_new_value(wallets_.at(*debited_id).balance);
       if (amount > balance - sum_reference_amounts(get_reservations(*debited_id))) return Outcome::insufficient_funds;
+      const auto controls =
+          charge_hot_key(transaction, *debited_id, signed_debits[*debited_id], descriptor.timestamp_ms);
+      if (!controls) return Outcome::hot_key_limit_reached;
+      new_controls[*debited_id] = *controls;
       balance -= amount;
       supply -= amount;
     }
@@ -433,6 +447,7 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
     }
   }
   for (const auto& [address, value] : new_values) *address = value;
+  for (const auto& [account_id, controls] : new_controls) wallets_.at(account_id).controls = controls;
   for (const Cosignature& cosignature : cosignatures) {
     if (cosignature.payment) wallets_.at(cosignature.account_id).attempts[*cosignature.payment] = AttemptState::applied;
   }
@@ -463,6 +478,8 @@ void ReferenceModel::count_entries(const Transaction& transaction, Outcome outco
     if (const Reservation* terms = find_reference_terms(operation)) {
       account_ids.insert({terms->payer, terms->recipient, terms->resolver});
     }
+    if (const RecoveryPolicy* policy = find_recovery_policy(operation)) account_ids.insert(policy->recovery_account);
+    if (const auto account_id = find_controlled_account(transaction)) account_ids.insert(*account_id);
     if (const auto* freezing = find_kind<SetFrozen>(operation)) account_ids.insert(freezing->account_id);
     if (const auto* change = find_kind<ChangeRegistry>(operation)) {
       for (const auto& assignments : {change->delta.grants, change->delta.revocations}) {
@@ -483,7 +500,8 @@ Outcome ReferenceModel::apply_operation(const Transaction& transaction, const Bl
   const Operation& operation = transaction.operation;
   if (find_kind<Reserve>(operation) != nullptr) return apply_reserve(transaction, descriptor);
   if (find_reference_terms(operation) != nullptr) return apply_resolution(transaction, descriptor);
-  if (find_payment(transaction)) return apply_postings(transaction);
+  if (find_payment(transaction)) return apply_postings(transaction, descriptor);
+  if (const auto outcome = apply_control_change(transaction, descriptor)) return *outcome;
   if (const auto* change = find_kind<ChangeRegistry>(operation)) return apply_delta(change->delta);
   Wallet& sender = wallets_.at(transaction.sender);
   if (std::holds_alternative<AbortAttempt>(operation)) return Outcome::aborted;
@@ -502,15 +520,19 @@ Outcome ReferenceModel::apply_operation(const Transaction& transaction, const Bl
     if (!has_account(freezing->account_id)) return Outcome::unknown_account;
     const bool was_frozen = std::exchange(wallets_.at(freezing->account_id).is_frozen, freezing->is_frozen);
     if (was_frozen == freezing->is_frozen) return Outcome::unchanged;
-  } else if (const auto* opening = std::get_if<OpenAccount>(&operation)) {
+  } else if (const auto opening = find_opening(operation)) {
     if (!sender.is_registrar) return Outcome::not_registrar;
     if (std::ranges::count(registry_.currencies, opening->currency, &Currency::code) == 0)
       return Outcome::unknown_currency;
     if (registry_.are_openings_suspended()) return Outcome::account_limit_reached;
+    const RecoveryPolicy* policy = find_recovery_policy(operation);
+    if (policy != nullptr && (!has_account(policy->recovery_account) || registry_.is_retired(policy->recovery_account)))
+      return Outcome::unknown_account;
     wallets_.push_back(Wallet{.key = opening->owner_key,
                               .currency = opening->currency,
                               .salt = compute_salt(transaction, descriptor, get_account_count())});
     if (transaction.format == TransactionFormat::version_2) wallets_.back().mode = AccountMode::ids;
+    if (policy != nullptr) wallets_.back().controls.recovery = RecoveryState{*policy};
   } else if (const auto* rotation = std::get_if<RotateKey>(&operation)) {
     sender.key = rotation->new_key;
   } else if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
@@ -528,6 +550,7 @@ Account ReferenceModel::get_account(AccountId account_id) const {
   account.is_frozen = wallet.is_frozen;
   account.mode = wallet.mode;
   account.entry_count = wallet.entry_count;
+  if (wallet.controls.signers || wallet.controls.recovery) account.controls = OptionalControls(wallet.controls);
   for (const OpenReservation& entry : wallet.reservations) account.reservations.insert(entry);
   set_account_nonces(account, wallet.used_nonces);
   return account;

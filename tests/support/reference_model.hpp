@@ -36,7 +36,7 @@ class ReferenceModel {
   const std::vector<OpenReservation>& get_reservations(AccountId account_id) const {
     return wallets_.at(account_id).reservations;
   }
-  /// Without those of the entry count and the reservations.
+  /// Without those of the entry count, the reservations and the controls.
   AccountSections compute_sections(AccountId account_id) const;
   /// Lists all used nonces, and no section.
   Account get_account(AccountId account_id) const;
@@ -61,6 +61,7 @@ class ReferenceModel {
     std::map<PaymentAttempt, AttemptState> attempts;
     uint64_t entry_count = 0;
     std::vector<OpenReservation> reservations;
+    AccountControls controls;
   };
 
   bool has_account(AccountId account_id) const {
@@ -73,12 +74,25 @@ class ReferenceModel {
   bool is_authorized(const ChangeRegistry& change) const;
   bool is_valid_delta(const RegistryDelta& delta) const;
   Outcome apply_delta(const RegistryDelta& delta);
-  Outcome apply_postings(const Transaction& transaction);
+  Outcome apply_postings(const Transaction& transaction, const BlockDescriptor& descriptor);
   // The next four are in reference_reservations.cpp.
   static bool has_valid_terms(const Transaction& transaction);
   const OpenReservation* find_open_reservation(const Reservation& reservation) const;
   Outcome apply_reserve(const Transaction& transaction, const BlockDescriptor& descriptor);
   Outcome apply_resolution(const Transaction& transaction, const BlockDescriptor& descriptor);
+  // The next seven are in reference_controls.cpp.
+  static bool has_valid_controls(const Transaction& transaction);
+  /// Returns true if `key` and the approvals act for the account without any limit.
+  bool has_full_authority(const Transaction& transaction, AccountId account_id, const PublicKey& key) const;
+  /// Returns true if `key` has full authority, or is the hot key.
+  bool can_pay(const Transaction& transaction, AccountId account_id, const PublicKey& key) const;
+  bool can_send(const Transaction& transaction) const;
+  /// Returns the account's controls after it has paid `amounts`, or nothing if they exceed the limit.
+  std::optional<AccountControls> charge_hot_key(const Transaction& transaction, AccountId account_id,
+                                                const std::vector<Amount>& amounts, uint64_t timestamp_ms) const;
+  Outcome apply_recovery_step(const Transaction& transaction, AccountId account_id, const BlockDescriptor& descriptor);
+  /// Returns nothing unless the kind is one of 22 to 26.
+  std::optional<Outcome> apply_control_change(const Transaction& transaction, const BlockDescriptor& descriptor);
   void count_entries(const Transaction& transaction, Outcome outcome);
   Hash hash_base(AccountId account_id) const;
   Hash hash_subtree(AccountId first_id, uint32_t account_count) const;

@@ -92,8 +92,11 @@ Outcome ReferenceModel::apply_reserve(const Transaction& transaction, const Bloc
   if (payer.is_frozen) return Outcome::sender_frozen;
   if (wallets_.at(recipient).is_frozen) return Outcome::recipient_frozen;
   if (amount + sum_reference_amounts(payer.reservations) > payer.balance) return Outcome::insufficient_funds;
+  const auto controls = charge_hot_key(transaction, transaction.sender, {amount}, descriptor.timestamp_ms);
+  if (!controls) return Outcome::hot_key_limit_reached;
   if (!has_account(resolver) || registry_.is_retired(resolver)) return Outcome::unknown_account;
   if (payer.reservations.size() == 65536) return Outcome::reservation_limit_reached;
+  payer.controls = *controls;
   payer.reservations.push_back(
       {{transaction.payment.value().id, transaction.sender, recipient, resolver, amount, reference, currency},
        descriptor.timestamp_ms + valid_for_ms});
@@ -115,7 +118,7 @@ Outcome ReferenceModel::apply_resolution(const Transaction& transaction, const B
   if (offset == 0 && descriptor.timestamp_ms > entry.expiry_time_ms) return Outcome::reservation_expired;
   Wallet& payer = wallets_.at(terms.payer);
   std::erase(payer.reservations, entry);
-  const Outcome outcome = offset == 0 ? apply_postings(transaction) : Outcome::applied;
+  const Outcome outcome = offset == 0 ? apply_postings(transaction, descriptor) : Outcome::applied;
   if (outcome == Outcome::applied) {
     payer.attempts[compute_resolution_attempt(terms, offset)] = AttemptState::applied;
   } else {

@@ -17,6 +17,8 @@ constexpr AccountId importer = 0;
 constexpr AccountId yen_account = 4;
 /// It is opened in format 2, and has no section.
 constexpr AccountId opened_account = 6;
+/// It has signers, and a request of its recovery account.
+constexpr AccountId treasury = 5;
 
 class IdVectorSource {
  public:
@@ -55,6 +57,7 @@ class IdVectorSource {
     add_resolution(CaptureReservation{reservations[0], 200, {{payer, cosigner, 3, test_currency}}});
     add_resolution(VoidReservation{reservations[0]});
     add_resolution(VoidReservation{reservations[1]});
+    add_control_transactions();
     receipt_count_ = static_cast<uint32_t>(transactions_.size());
     for (int index = 0; index < 40; ++index) {
       add_transaction(payer, Transfer{2, 1}, make_payment(fmt::format("order/{}/fee", index)));
@@ -86,6 +89,9 @@ class IdVectorSource {
                 [&](Receipt& receipt) { receipt.transaction.payment = make_payment("invoice-1042", 1); });
     add_invalid("other generation", [](Receipt& receipt) { ++receipt.transaction.generation; });
     add_invalid("other outcome", [](Receipt& receipt) { receipt.proof.records[0].outcome = Outcome::cancelled; });
+    Receipt approved = make_receipt(receipt_count_ - 1);
+    set_approvals(approved.transaction, {});
+    add_vector("omitted approval", false, approved);
     return vectors;
   }
 
@@ -112,12 +118,22 @@ class IdVectorSource {
       account.sections = account.list_all_sections();
       account.reservations = {};
     });
+    add_vector("signers and recovery", true, treasury);
+    add_vector("omitted recovery request", false, treasury, [](Account& account) {
+      AccountControls controls = *account.controls;
+      controls.recovery.value().request.reset();
+      account.controls = OptionalControls(controls);
+    });
+    add_vector("controls as sections", false, treasury, [](Account& account) {
+      account.sections = account.list_all_sections();
+      account.controls = {};
+    });
     add_vector("ids without a section", true, opened_account);
     add_vector("legacy beside accounts with sections", true, yen_account);
     add_vector("other mode", false, importer, [](Account& account) { account.mode = AccountMode::ids; });
     add_vector("omitted mode", false, opened_account, [](Account& account) { account.mode = AccountMode::legacy; });
     add_vector("omitted section", false, payer, [](Account& account) { account.sections.clear(); });
-    add_vector("other section type", false, payer, [](Account& account) { account.sections[0].type = 3; });
+    add_vector("other section type", false, payer, [](Account& account) { account.sections[0].type = 5; });
 
     const auto add_sections = [&](std::string_view name, bool is_valid, const AccountSections& sections) {
       Account account = source_.accounts[0];
@@ -127,7 +143,7 @@ class IdVectorSource {
       const AccountProofAnswer answer{{0, account, 1}, source_.chain.make_finality_proof({header})};
       vectors.push_back({{"name", name}, {"valid", is_valid}, {"account_proof", to_json(answer)}});
     };
-    add_sections("reserved section type", true, {{0, make_test_hash(1)}, {2, make_test_hash(2)}});
+    add_sections("unknown section type", true, {{0, make_test_hash(1)}, {5, make_test_hash(2)}});
     add_sections("repeated section type", false, {{0, make_test_hash(1)}, {0, make_test_hash(2)}});
     return vectors;
   }
@@ -209,6 +225,33 @@ class IdVectorSource {
     const Transaction transaction{
         .sender = sender, .nonce = 2, .expiry_height = 30, .operation = operation, .payment = payment};
     transactions_.push_back(sign_test_format_2(chain_id_, transaction, make_key));
+  }
+
+  /// The last one has an approval.
+  void add_control_transactions() {
+    const auto get_key = [](AccountId account_id) { return make_key(account_id).get_public_key(); };
+    const auto add_step = [&](AccountId sender, const Operation& operation) {
+      const Nonce nonce = 100 + transactions_.size();
+      transactions_.push_back(sign_test_format_2(chain_id_, {sender, nonce, 30, operation}, make_treasury_key));
+    };
+    add_step(importer, OpenRecoverableAccount{get_key(9), test_currency, {payer, 60'000, 12}});
+    add_step(treasury, SetRecovery{RecoveryPolicy{importer, 86'400'000, 17'280}});
+    add_step(treasury, CancelRecovery{treasury});
+    add_step(importer, RequestRecovery{treasury, get_key(10)});
+    add_step(importer, CompleteRecovery{treasury, get_key(10)});
+    SetSigners change{{{get_key(9), get_key(11)}, 2, 500, 3'600'000}, get_key(9)};
+    std::ranges::sort(change.policy.keys);
+    add_step(treasury, change);
+    add_step(importer, Transfer{treasury, 2000});
+    for (const Amount amount : {400, 101, 1000}) add_step(treasury, Transfer{payer, amount});
+    Transaction& approved = transactions_.back();
+    add_approval(approved, make_approval(approved, chain_id_, treasury, make_key(11)));
+    sign_transaction(approved, chain_id_, make_treasury_key(treasury));
+  }
+
+  /// The treasury was opened with the key 9.
+  static SigningKey make_treasury_key(AccountId account_id) {
+    return make_key(account_id == treasury ? 9 : account_id);
   }
 
   Receipt make_receipt(uint32_t index) const {

@@ -66,7 +66,7 @@ class ReceiptVectors {
     }
     add_final_record("only outcome of its block", true, [](OutcomeRecord&) {});
     for (auto number = static_cast<int>(Outcome::account_limit_reached);
-         number <= static_cast<int>(Outcome::reservation_expired); ++number) {
+         number <= static_cast<int>(get_last_enumerator(Outcome())); ++number) {
       const auto outcome = static_cast<Outcome>(number);
       add_final_record(get_outcome_name(outcome), true, [&](OutcomeRecord& record) { record.outcome = outcome; });
     }

@@ -42,6 +42,36 @@ void expect_complete(const TransactionDraft& draft) {
   EXPECT_THAT(find_invalid_signatures({&draft.transaction, 1}, chain_id), IsEmpty());
 }
 
+TEST(TransactionDraft, ApprovalsOfCopiesMergeAndPrecedeTheSignatures) {
+  TransactionDraft draft = make_draft(TransactionFormat::version_2);
+  const Hash digest = draft.compute_digest();
+  sign_draft(draft, {0, 1, 2, 0, 1});
+  TransactionDraft copy = draft;
+  ASSERT_TRUE(draft.add_approval(1, make_test_wallet_key(8)));
+  ASSERT_TRUE(copy.add_approval(1, make_test_wallet_key(9)));
+  sign_draft(copy, {0});
+  ASSERT_TRUE(draft.merge_signatures(copy));
+  EXPECT_THAT(draft.list_missing_signers(), ElementsAre(1, 2, 0));
+  sign_draft(draft, {0, 1, 2});
+  ASSERT_TRUE(draft.add_approval(1, make_test_wallet_key(9)));
+  expect_complete(draft);
+  EXPECT_EQ(get_approvals(draft.transaction).size(), 2);
+  EXPECT_EQ(draft.compute_digest(), digest);
+}
+
+TEST(TransactionDraft, ApprovalSurvivesAnotherKeyButNoOtherTerms) {
+  TransactionDraft draft = make_draft(TransactionFormat::version_2);
+  EXPECT_EQ(get_error_code(draft.add_approval(3, make_test_wallet_key(8))), "not_a_signer");
+  ASSERT_TRUE(draft.add_approval(1, make_test_wallet_key(8)));
+  draft.set_public_key(1, make_test_wallet_key(9).get_public_key());
+  EXPECT_EQ(get_approvals(reload_draft(draft).transaction).size(), 1);
+  TransactionDraft changed = draft;
+  ++changed.transaction.generation;
+  EXPECT_EQ(get_error_code(parse_draft_file(format_draft_file(changed), chain_id)), "signature_invalid");
+  draft.set_cosigner_payment(1, make_test_payment(chain_id, 1, "purchase"));
+  EXPECT_THAT(get_approvals(draft.transaction), IsEmpty());
+}
+
 TEST(TransactionDraft, NobodySignsBeforeAllPublicKeysAreKnown) {
   TransactionDraft draft = make_draft(TransactionFormat::version_2);
   const Hash digest = draft.compute_digest();

@@ -1,6 +1,7 @@
 // Checks of the promises in docs/use/currencies.md. That all legs apply or none follows from `replay`.
 import { formatRoles, formatSupplies } from "../format/registry.js";
 import { listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
+import { findAuthority } from "./control-rules.js";
 import { replayLedger } from "./model-checks.js";
 import { describeOutcome, type Observations, type ObservedOutcome } from "./observations.js";
 import { describeExchange, type Verdict } from "./verdict.js";
@@ -24,7 +25,7 @@ function compareRegistryProofs(observations: Observations, verdict: Verdict, for
   }
 }
 
-/** A wallet is debited only with a signature of its current key, and no cosignature is in two outcomes. */
+/** A wallet is debited only with a signature of a key that has authority, and no cosignature is in two outcomes. */
 export function checkCosignatures(observations: Observations, verdict: Verdict): void {
   const firstUses = new Map<string, ObservedOutcome>();
   for (const outcome of observations.listDistinctOutcomes()) {
@@ -39,9 +40,8 @@ export function checkCosignatures(observations: Observations, verdict: Verdict):
   }
   for (const { outcome, model } of replayAppliedOutcomes(observations)) {
     for (const id of listCosignerIds(outcome.transaction)) {
-      const isSigned = listCosignatures(outcome.transaction.operation).some(
-        ({ account_id, public_key }) => account_id === id && public_key === model.wallets.get(id)?.key,
-      );
+      const wallet = model.wallets.get(id);
+      const isSigned = wallet !== undefined && findAuthority(outcome.transaction, id, wallet) !== undefined;
       verdict.expect(isSigned, () => `${describeOutcome(outcome)} debits account ${id} without its key`);
     }
   }

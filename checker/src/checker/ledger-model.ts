@@ -2,6 +2,7 @@
 import type { Hex, Operation, Outcome, OutcomeRecord, Registry, RegistryDelta } from "../format/api.js";
 import type { AccountMode, Cosignature, Generation, RoleAssignment, Transaction } from "../format/api.js";
 import { ACCOUNT_MODES } from "../format/api.js";
+import { isOpening } from "../format/controls.js";
 import { IdTrie } from "../format/id-trie.js";
 import type { NonceInterval } from "../format/nonce-tree.js";
 import { listUsedAttempts } from "../format/payment-id.js";
@@ -12,9 +13,16 @@ import { listStatementAccounts } from "../format/statement.js";
 import { AMOUNT_MAX, listCosignatures, listNonces, listPostings, type Posting } from "../format/transaction.js";
 import { sumBalanceChanges } from "../format/transaction.js";
 import { requireValue } from "../support/collections.js";
+import {
+  applyRecoveryStep,
+  type BlockTime,
+  chargeHotKey,
+  type ControlledWallet,
+  exceedsLimit,
+} from "./control-rules.js";
+import { findAuthority, replaceSigners } from "./control-rules.js";
 
-export interface ModelWallet {
-  key: Hex;
+export interface ModelWallet extends ControlledWallet {
   balance: bigint;
   currency: string;
   isRegistrar: boolean;
@@ -47,6 +55,8 @@ export class LedgerModel {
   readonly wallets = new Map<number | undefined, ModelWallet>();
   readonly registry: Registry;
   private readonly generations: Generation[];
+  /** Of the transaction that is being applied. */
+  private block: BlockTime = { timestampMs: 0, height: 0 };
 
   constructor(registry: Registry) {
     this.registry = structuredClone(registry);
@@ -54,11 +64,13 @@ export class LedgerModel {
   }
 
   /** Returns the expected outcome. The genesis' registrar is not modeled, so its failures are trusted. */
-  applyTransaction(transaction: Transaction, record: OutcomeRecord, timestampMs: number): Outcome {
+  applyTransaction(transaction: Transaction, record: OutcomeRecord, timestampMs: number, height = 0): Outcome {
+    this.block = { timestampMs, height };
     const sender = this.wallets.get(transaction.sender);
     if (sender) sender.usedRanges = listNonces(transaction).reduce(addNonce, sender.usedRanges);
     else if (record.outcome !== "applied") return record.outcome;
     const outcome = this.applyOperation(transaction, record, timestampMs);
+    if (outcome === "applied") this.chargeHotKeys(transaction);
     for (const used of listUsedAttempts(transaction, outcome))
       this.wallets.get(used.accountId)?.attempts.setState(used, used.state);
     for (const id of listStatementAccounts({ ...transaction, ...record, outcome })) {
@@ -83,7 +95,25 @@ export class LedgerModel {
       case "void_reservation":
       case "expire_reservation":
         return this.resolveReservation(transaction, timestampMs);
+      case "set_signers":
+        if (sender) Object.assign(sender, replaceSigners(sender, operation));
+        return "applied";
+      case "set_recovery":
+        if (operation.policy && !this.isUsable(operation.policy.recovery_account)) return "unknown_account";
+        if (sender) sender.controls.recovery = operation.policy && { policy: operation.policy };
+        return "applied";
+      case "request_recovery":
+      case "cancel_recovery":
+      case "complete_recovery":
+        return applyRecoveryStep(
+          transaction,
+          operation,
+          this.wallets.get(operation.account_id),
+          sender?.isFrozen ?? false,
+          this.block,
+        );
       case "open_account":
+      case "open_recoverable_account":
         return this.hasRequiredRole(transaction)
           ? this.openWallet(record.opened_account, operation, format === 2 ? "ids" : "legacy")
           : "not_registrar";
@@ -130,7 +160,7 @@ export class LedgerModel {
     if (operation.kind === "issue") return isIssuerOf(operation.recipient);
     if (operation.kind === "redeem") return isIssuerOf(operation.account_id);
     if (operation.kind === "set_frozen") return this.hasRole({ role: "compliance_authority", account_id });
-    return operation.kind !== "open_account" || (this.wallets.get(account_id)?.isRegistrar ?? true);
+    return !isOpening(operation) || (this.wallets.get(account_id)?.isRegistrar ?? true);
   }
 
   hasRole(assignment: RoleAssignment): boolean {
@@ -138,19 +168,35 @@ export class LedgerModel {
     return includesAssignment(this.registry.roles, assignment);
   }
 
+  private isUsable(accountId: number): boolean {
+    return this.wallets.has(accountId) && !isRetired(this.generations, accountId);
+  }
+
+  private chargeHotKeys(transaction: Transaction): void {
+    for (const id of [
+      transaction.sender,
+      ...listCosignatures(transaction.operation).map(({ account_id }) => account_id),
+    ]) {
+      const wallet = this.wallets.get(id);
+      if (wallet)
+        wallet.controls.signers =
+          chargeHotKey(transaction, id, wallet, this.block.timestampMs) ?? wallet.controls.signers;
+    }
+  }
+
   private findCurrency(code: string | undefined) {
     return this.registry.currencies.find((currency) => currency.code === code);
   }
 
-  private openWallet(
-    id: number,
-    { owner_key: key, currency }: Operation & { kind: "open_account" },
-    mode: AccountMode,
-  ): Outcome {
+  private openWallet(id: number, opening: Extract<Operation, { owner_key: Hex }>, mode: AccountMode): Outcome {
+    const { owner_key: key, currency } = opening;
+    const policy = "policy" in opening ? opening.policy : undefined;
     if (!this.findCurrency(currency)) return "unknown_currency";
     if (this.generations.at(-1)?.suspends_openings) return "account_limit_reached";
+    if (policy && !this.isUsable(policy.recovery_account)) return "unknown_account";
     this.wallets.set(id, {
       key,
+      controls: policy ? { recovery: { policy } } : {},
       balance: 0n,
       currency,
       isRegistrar: false,
@@ -194,7 +240,7 @@ export class LedgerModel {
     const posting = { debitedId: terms.payer, creditedId: terms.recipient, amount, currency: terms.currency };
     const failure = this.findPostingFailure(transaction, posting, []);
     if (failure) return failure;
-    if (!this.wallets.has(terms.resolver) || isRetired(this.generations, terms.resolver)) return "unknown_account";
+    if (!this.isUsable(terms.resolver)) return "unknown_account";
     this.wallets.get(terms.payer)?.reservations.set(hashReservation(terms), { amount, expiryTimeMs });
     return "applied";
   }
@@ -236,17 +282,16 @@ export class LedgerModel {
     const isOverdraft =
       debited &&
       amount + sumReservedAmounts(debited.reservations) > debited.balance + sumBalanceChanges(earlier, debitedId);
-    return isOverdraft ? "insufficient_funds" : undefined;
+    if (isOverdraft) return "insufficient_funds";
+    const signers = debited && chargeHotKey(transaction, debitedId, debited, this.block.timestampMs);
+    return exceedsLimit(signers) ? "hot_key_limit_reached" : undefined;
   }
 
-  private findCosignerFailure(
-    { format }: Transaction,
-    { account_id, public_key, payment }: Cosignature,
-  ): Outcome | undefined {
+  private findCosignerFailure(transaction: Transaction, { account_id, payment }: Cosignature): Outcome | undefined {
     const wallet = this.wallets.get(account_id);
     if (!wallet) return "unknown_account";
-    if (wallet.key !== public_key) return "wrong_cosigner_key";
-    if (format !== 2 && wallet.mode !== "legacy") return "format_not_accepted";
+    if (!findAuthority(transaction, account_id, wallet)) return "wrong_cosigner_key";
+    if (transaction.format !== 2 && wallet.mode !== "legacy") return "format_not_accepted";
     if (!payment) return undefined;
     if (wallet.mode !== "ids") return "import_required";
     return wallet.attempts.isOpen(payment) ? undefined : "cosigner_id_used";

@@ -1,6 +1,7 @@
 // Compares receipts and proofs with the model of the recorders' wallets.
 import type { Account, Hex, Outcome, ReservationSummary } from "../format/api.js";
 import { findIdRoot, listOmittedNonces, listUsedNonces } from "../format/chain.js";
+import { encodeRecoveryState, encodeSignerState, isControlOperation } from "../format/controls.js";
 import { subtractIntervals } from "../format/nonce-tree.js";
 import { summarizeReservations } from "../format/reservation.js";
 import { listPostings, sumBalanceChanges } from "../format/transaction.js";
@@ -25,7 +26,11 @@ function describeWallet(wallet: WalletState): string {
   const reserved = reservations
     ? `, ${reservations.amount} in ${reservations.count} reservations ${reservations.root}`
     : "";
-  return `balance ${balance} ${currency}${reserved}${flags}, used nonces [${nonces}], key ${key}, mode ${mode}, ${sections}`;
+  const { signers, recovery } = wallet.controls;
+  const controls =
+    (signers ? `, signers ${Buffer.concat(encodeSignerState(signers)).toString("hex")}` : "") +
+    (recovery ? `, recovery ${Buffer.concat(encodeRecoveryState(recovery)).toString("hex")}` : "");
+  return `balance ${balance} ${currency}${reserved}${flags}, used nonces [${nonces}], key ${key}, mode ${mode}, ${sections}${controls}`;
 }
 
 function convertAccount(account: Account): WalletState {
@@ -43,6 +48,7 @@ function convertAccount(account: Account): WalletState {
     idRoot,
     entryCount,
     reservations: account.reservations,
+    controls: account.controls ?? {},
   };
 }
 
@@ -82,7 +88,7 @@ export function* replayLedger(
     yield { step, model };
     if (!("record" in step)) continue;
     const timestampMs = Number(observations.headersByHeight.get(step.height)?.timestamp_ms);
-    const expected = model.applyTransaction(step.transaction, step.record, timestampMs);
+    const expected = model.applyTransaction(step.transaction, step.record, timestampMs, step.height);
     compareOutcome?.(step, expected);
   }
 }
@@ -114,14 +120,16 @@ export function checkReplay(observations: Observations, verdict: Verdict): void 
   }
   const completeHeight = findCompleteHeight(observations);
   const outcomeCounts = formatCounts(observations.listDistinctOutcomes().map(({ record }) => record.outcome));
-  const resolutionKinds = observations
+  const appliedKinds = observations
     .listDistinctOutcomes()
     .flatMap(({ transaction: { operation }, record }) =>
-      "reservation" in operation && record.outcome === "applied" ? [operation.kind] : [],
+      ("reservation" in operation || isControlOperation(operation)) && record.outcome === "applied"
+        ? [operation.kind]
+        : [],
     );
   const counts = [
     outcomeCounts,
-    ...(resolutionKinds.length > 0 ? [formatCounts(resolutionKinds)] : []),
+    ...(appliedKinds.length > 0 ? [formatCounts(appliedKinds)] : []),
     `${nonceTreeCount} nonce trees`,
   ];
   verdict.note = counts.join(", ") + (completeHeight < Infinity ? `; replayed only to height ${completeHeight}` : "");

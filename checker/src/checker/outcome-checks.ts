@@ -1,6 +1,7 @@
 // Checks of what clients were told about their transactions.
 import type { Hex, Transaction, TransactionResponse } from "../format/api.js";
 import { isNonceUnused } from "../format/chain.js";
+import { isOpening } from "../format/controls.js";
 import { findUsedAttempt } from "../format/payment-id.js";
 import { deriveResolutionId, findReservation, hashReservation, RESOLUTION_KINDS } from "../format/reservation.js";
 import { AMOUNT_MAX, listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
@@ -10,14 +11,14 @@ import { groupBy } from "../support/collections.js";
 import { findChangeDefect, isSuperseded } from "./membership-checks.js";
 import { describeOutcome, type Observations, type ObservedOutcome, type SignedTransaction } from "./observations.js";
 import { assessRegistryChanges } from "./registry-rules.js";
-import { END_OF_CHAIN, hasValidIdentifiers, SkipRules } from "./skip-rules.js";
+import { END_OF_CHAIN, hasValidIdentifiers, listAuthorityChanges, SkipRules } from "./skip-rules.js";
 import { createHeightFloor, createReleaseFloor } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
 /** Returns the outcomes that opened the recorders' wallets, by account id. */
 export function findWalletOpenings(observations: Observations): Map<number, ObservedOutcome> {
   const openings = observations.outcomes.filter(
-    ({ transaction, record }) => transaction.operation.kind === "open_account" && record.outcome === "applied",
+    ({ transaction, record }) => isOpening(transaction.operation) && record.outcome === "applied",
   );
   return new Map(openings.map((opening) => [opening.record.opened_account, opening]));
 }
@@ -46,7 +47,7 @@ interface KeyPeriod {
   lastHeight: number;
 }
 
-/** Returns the keys of the recorders' wallets, by account id and in ledger order. */
+/** Returns the keys of the recorders' wallets, by account id and in ledger order. `SkipRules` has those with controls. */
 export function listKeyPeriods(observations: Observations): Map<number, KeyPeriod[]> {
   const periodsById = new Map<number, KeyPeriod[]>();
   const outcomes = observations.listDistinctOutcomes();
@@ -60,6 +61,7 @@ export function listKeyPeriods(observations: Observations): Map<number, KeyPerio
     if (operation.kind === "open_account") beginPeriod(record.opened_account, operation.owner_key);
     if (operation.kind === "rotate_key") beginPeriod(record.sender, operation.new_key);
   }
+  for (const id of listAuthorityChanges(observations).keys()) periodsById.delete(id);
   return periodsById;
 }
 

@@ -1,5 +1,6 @@
 // The conditions under which a registry change executes, from docs/internals/ledger.md.
 import type { RegistryChange, RegistryDelta, RoleAssignment } from "../format/api.js";
+import { isOpening } from "../format/controls.js";
 import { compareAssignments, computeRegistryMessage } from "../format/registry.js";
 import { groupBy } from "../support/collections.js";
 import { hasGovernanceSignatures } from "./change-rules.js";
@@ -58,7 +59,7 @@ export function assessRegistryChanges(observations: Observations): Map<string, R
     const { transaction, record, height } = step;
     const { kind } = transaction.operation;
     if (kind === "change_registry") assessCurrentSequence(height, record.transaction_hash);
-    if (kind === "change_registry" || kind === "open_account") model.applyTransaction(transaction, record, 0);
+    if (kind === "change_registry" || isOpening(transaction.operation)) model.applyTransaction(transaction, record, 0);
   }
   assessCurrentSequence(Infinity);
   return new Map(changes.map((change) => [change.hash, change]));

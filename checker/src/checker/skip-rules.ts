@@ -1,7 +1,9 @@
-// The skips of docs/internals/ledger.md that depend on attempts, modes, generations and time.
+// The skips of docs/internals/ledger.md that depend on attempts, modes, generations, time and signers.
 import { ACCOUNT_MODES, type AccountMode, type Transaction } from "../format/api.js";
+import { isOpening } from "../format/controls.js";
 import { createReservedId, findUsedAttempt, isReservedId } from "../format/payment-id.js";
 import { listCosignatures } from "../format/transaction.js";
+import { type ControlledWallet, maySend, replaceSigners } from "./control-rules.js";
 import type { Observations } from "./observations.js";
 
 export interface Position {
@@ -31,16 +33,47 @@ export function hasValidIdentifiers({ payment, operation }: Transaction): boolea
   return hasDistinctIds && modeChangeIndex < 0 && isReservedId(payment.id);
 }
 
+/** Returns the keys and signers of each wallet that has been opened with a recovery account, has had signers or was recovered. */
+export function listAuthorityChanges(observations: Observations): Map<number, (Position & ControlledWallet)[]> {
+  const changes = new Map<number, (Position & ControlledWallet)[]>();
+  const controlledIds = new Set<number>();
+  for (const {
+    transaction: { operation },
+    record,
+    height,
+    index,
+  } of observations.listDistinctOutcomes()) {
+    if (record.outcome !== "applied" || operation.kind === "request_recovery") continue;
+    if (!isOpening(operation) && !("new_key" in operation)) continue;
+    const id = isOpening(operation)
+      ? record.opened_account
+      : "account_id" in operation
+        ? operation.account_id
+        : record.sender;
+    const earlier = changes.get(id) ?? [];
+    const controls = operation.kind === "rotate_key" ? (earlier.at(-1)?.controls ?? {}) : {};
+    const wallet = { key: isOpening(operation) ? operation.owner_key : operation.new_key, controls };
+    changes.set(id, [
+      ...earlier,
+      { height, index, ...(operation.kind === "set_signers" ? replaceSigners(wallet, operation) : wallet) },
+    ]);
+    if (operation.kind !== "open_account" && operation.kind !== "rotate_key") controlledIds.add(id);
+  }
+  return new Map([...changes].filter(([id]) => controlledIds.has(id)));
+}
+
 export class SkipRules {
+  private readonly authorityChanges: ReturnType<typeof listAuthorityChanges>;
   /** For each wallet that a recorder has opened, in ledger order. */
   private readonly modeChanges = new Map<number, (Position & { mode: AccountMode })[]>();
   private highestTimestampMs = 0;
 
   constructor(private readonly observations: Observations) {
+    this.authorityChanges = listAuthorityChanges(observations);
     for (const { transaction, record, height, index } of observations.listDistinctOutcomes()) {
       if (record.outcome !== "applied") continue;
       const { kind } = transaction.operation;
-      if (kind === "open_account")
+      if (isOpening(transaction.operation))
         this.modeChanges.set(record.opened_account, [{ height, index, mode: transaction.format ? "ids" : "legacy" }]);
       if (kind === "begin_import" || kind === "enable_ids")
         this.modeChanges.get(record.sender)?.push({ height, index, mode: kind === "enable_ids" ? "ids" : "importing" });
@@ -80,6 +113,7 @@ export class SkipRules {
       operation.kind === "import_ids" &&
       (mode !== "importing" ||
         operation.ids.some(({ id }) => this.findEarlierOutcome(sender, { id, attempt: 0 }, position)));
+    const wallet = this.authorityChanges.get(sender)?.findLast((change) => comparePositions(change, position) < 0);
     const expiryTimeMs = Number(transaction.expiry_time_ms ?? 0);
     const header = this.observations.headersByHeight.get(position.height);
     const timestampMs = position === END_OF_CHAIN ? this.highestTimestampMs : Number(header?.timestamp_ms ?? 0);
@@ -88,6 +122,7 @@ export class SkipRules {
       !this.followsFailure(transaction, position) && "attempt_not_open",
       generation !== undefined && generation !== this.observations.getGeneration(position.height) && "wrong_generation",
       expiryTimeMs > 0 && timestampMs > expiryTimeMs && "expired",
+      wallet && !maySend(transaction, wallet) && "wrong_key",
       this.findModeRefusal(transaction, position),
       isImportInvalid && "invalid_fields",
     ].filter((code) => typeof code === "string");

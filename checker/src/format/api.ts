@@ -35,7 +35,51 @@ export type Operation =
   | { kind: "import_ids"; ids: ImportedId[] }
   | ({ kind: "reserve"; valid_for_ms: Uint64 } & Omit<Reservation, "id" | "payer">)
   | { kind: "capture_reservation"; reservation: Reservation; amount: Uint64; legs: Leg[]; cosignatures: Cosignature[] }
-  | { kind: "void_reservation" | "expire_reservation"; reservation: Reservation };
+  | { kind: "void_reservation" | "expire_reservation"; reservation: Reservation }
+  | ControlOperation;
+
+export type ControlOperation =
+  | { kind: "set_recovery"; policy?: RecoveryPolicy }
+  | { kind: "request_recovery" | "complete_recovery"; account_id: number; new_key: Hex }
+  | { kind: "cancel_recovery"; account_id: number }
+  | { kind: "set_signers"; policy: SignerPolicy; new_key: Hex }
+  | { kind: "open_recoverable_account"; owner_key: Hex; currency: string; policy: RecoveryPolicy };
+
+export interface RecoveryPolicy {
+  recovery_account: number;
+  delay_ms: Uint64;
+  delay_block_count: number;
+}
+
+export interface RecoveryState {
+  policy: RecoveryPolicy;
+  request?: { new_key: Hex; generation: Uint64; due_time_ms: Uint64; due_height: Uint64 };
+}
+
+export interface SignerPolicy {
+  keys: Hex[];
+  threshold: number;
+  hot_key_limit: Uint64;
+  hot_key_period_ms: Uint64;
+}
+
+export interface SignerState {
+  policy: SignerPolicy;
+  period_start_ms: Uint64;
+  spent_amount: Uint64;
+}
+
+export interface AccountControls {
+  signers?: SignerState;
+  recovery?: RecoveryState;
+}
+
+export interface Approval {
+  account_id: number;
+  expiry_time_ms: Uint64;
+  public_key: Hex;
+  signature: Hex;
+}
 
 export interface Reservation {
   id: Hex;
@@ -139,6 +183,7 @@ export interface FinalRegistryProof {
 
 /** Format 2 has `format`, `generation`, `expiry_time_ms`, and exactly one of `nonce` and `payment`. */
 export interface Transaction {
+  approvals?: Approval[];
   format?: 2;
   sender: number;
   generation?: Uint64;
@@ -178,6 +223,10 @@ export const OUTCOMES = [
   "reservation_captured",
   "reservation_voided",
   "reservation_expired",
+  "not_recovery_account",
+  "recovery_not_requested",
+  "recovery_delay_pending",
+  "hot_key_limit_reached",
 ] as const;
 export type Outcome = (typeof OUTCOMES)[number];
 
@@ -266,6 +315,7 @@ export interface Account {
   sections?: AccountSection[];
   entry_count?: string;
   reservations?: ReservationSummary;
+  controls?: AccountControls;
 }
 
 export interface AccountSection {

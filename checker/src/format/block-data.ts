@@ -3,7 +3,13 @@ import { createRange, requireValue } from "../support/collections.js";
 import type { Hex, Uint64 } from "./api.js";
 import { computeMerkleRoot, encodeUint64, formatHex, hashParts, parseHex } from "./encoding.js";
 import { ID_SIZE } from "./payment-id.js";
-import { FORMAT_2_MARKER, hashEncodedTransaction, KIND_OFFSET, OPERATION_KINDS } from "./transaction.js";
+import {
+  APPROVAL_EXTENSION_TYPE,
+  FORMAT_2_MARKER,
+  hashEncodedTransaction,
+  KIND_OFFSET,
+  OPERATION_KINDS,
+} from "./transaction.js";
 
 /** What the history keeps of a block's data, which is too large to record. */
 export interface BlockSummary {
@@ -23,7 +29,13 @@ const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
 const LANE_POSITION_SIZE = 52;
 /** By kind: the size of the fields before the first list. */
-const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 110, 0, 43, 75, 67, 67];
+const OPERATION_SIZES = [
+  28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 110, 0, 43, 75, 67, 67, 0, 36, 4, 36, 0, 51,
+];
+const RECOVERY_POLICY_SIZE = 16;
+/** The threshold, the limit and the period. */
+const SIGNER_POLICY_SUFFIX_SIZE = 20;
+const APPROVAL_SIZE = 108;
 const LEG_SIZE = 16;
 const REFERENCE_SIZE = 16;
 const ORIGINAL_SIZE = 12;
@@ -109,6 +121,8 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     if (isKind("transfer", "issue", "redeem")) readBytes(currencySize);
     if (isKind("change_membership")) skipMembershipDelta();
     if (isKind("change_registry")) skipRegistryDelta();
+    if (isKind("set_recovery") && readBoolean()) readBytes(RECOVERY_POLICY_SIZE);
+    if (isKind("set_signers")) readBytes(readCount() * KEY_SIZE + SIGNER_POLICY_SUFFIX_SIZE + KEY_SIZE);
     if (isKind("import_ids")) skipImportedIds();
     if (isKind("start_generation")) started_generation = String(fields.readBigUInt64LE());
     if (isKind("change_membership", "change_registry", "start_generation"))
@@ -121,9 +135,13 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     // The nonce, unless there is a payment, and then the expiry time.
     if (isFormat2) readBytes(skipOptionalPayment() ? 8 : 16);
     skipOperation(isFormat2 ? readBytes(1).readUInt8() : marker, isFormat2);
-    if (isFormat2 && readBytes(1).readUInt8() !== 0) throw new Error("a transaction has an extension");
+    const extensionCount = isFormat2 ? readBytes(1).readUInt8() : 0;
+    for (let count = extensionCount; count > 0; count--) {
+      if (readBytes(1 + APPROVAL_SIZE).readUInt8() !== APPROVAL_EXTENSION_TYPE)
+        throw new Error("a transaction has an unknown extension");
+    }
     skipAuthorization(isFormat2);
-    return hashEncodedTransaction(data.subarray(start, offset));
+    return hashEncodedTransaction(data.subarray(start, offset), extensionCount > 0);
   };
   const descriptor = readBytes(DESCRIPTOR_SIZE);
   const transactionHashes = createRange(readCount()).flatMap(() => {

@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import type { Account, BlockReference, Genesis, Header, Hex, NonceRange, OutcomeRecord, Rank, Vote } from "./api.js";
 import type { AccountSection } from "./api.js";
 import { ACCOUNT_MODES, OUTCOMES } from "./api.js";
+import { encodeRecoveryState, encodeSignerState } from "./controls.js";
 import {
   encodeList,
   encodeString,
@@ -18,6 +19,8 @@ import { decodeNonceTree, joinIntervals, type NonceInterval } from "./nonce-tree
 import { encodeCurrency } from "./registry.js";
 
 const RESERVATION_SECTION = 1;
+const SIGNER_SECTION = 2;
+const RECOVERY_SECTION = 3;
 const ENTRY_COUNT_SECTION = 4;
 
 export interface Chain {
@@ -159,6 +162,9 @@ export function hashAccount(account: Account): Hex {
     "reservations",
     summary && [encodeUint32(summary.count), encodeUint64(summary.amount), parseHex(summary.root)],
   );
+  const { signers, recovery } = account.controls ?? {};
+  addSection(SIGNER_SECTION, "signers", signers && encodeSignerState(signers));
+  addSection(RECOVERY_SECTION, "key recovery", recovery && encodeRecoveryState(recovery));
   addSection(ENTRY_COUNT_SECTION, "entry count", entryCount === undefined ? undefined : [encodeUint64(entryCount)]);
   return hashAccountLeaf(hashAccountBase(account), sections);
 }

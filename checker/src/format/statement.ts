@@ -7,7 +7,9 @@ type Entry = Pick<OutcomeEntry, "sender" | "operation" | "outcome" | "opened_acc
 function listAffectedAccounts(entry: Entry): (number | undefined)[] {
   const { operation } = entry;
   if (operation.kind === "open_account") return [entry.opened_account];
-  if (operation.kind === "set_frozen") return [operation.account_id];
+  if (operation.kind === "open_recoverable_account") return [entry.opened_account, operation.policy.recovery_account];
+  if (operation.kind === "set_recovery") return [operation.policy?.recovery_account];
+  if ("account_id" in operation) return [operation.account_id];
   if (operation.kind === "reserve") return [operation.recipient, operation.resolver];
   const terms = "reservation" in operation ? operation.reservation : undefined;
   if (operation.kind !== "change_registry")

@@ -1,8 +1,9 @@
 // The transactions of docs/internals/ledger.md.
 import { ed25519 } from "@noble/curves/ed25519";
 import { createPublicKey, verify } from "node:crypto";
-import type { Cosignature, Hex, Leg, Operation, Outcome, PaymentAttempt, Transaction } from "./api.js";
+import type { Approval, Cosignature, Hex, Leg, Operation, Outcome, PaymentAttempt, Transaction } from "./api.js";
 import type { Chain } from "./chain.js";
+import { CONTROL_KINDS, encodeControlFields, isControlOperation } from "./controls.js";
 import { encodeList, encodeUint32, encodeUint64, encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";
 import { encodeOptional, encodeUint16 } from "./encoding.js";
 import { encodeChange, encodeGovernanceSignatures } from "./membership.js";
@@ -37,9 +38,11 @@ export const OPERATION_KINDS: (Operation["kind"] | "start_generation")[] = [
   "enable_entry_count",
   "reserve",
   ...RESOLUTION_KINDS,
+  ...CONTROL_KINDS,
 ];
 /** What the outcome record of a transaction with a payment id has as its nonces. */
 const NO_NONCE = String(2n ** 64n - 1n);
+export const APPROVAL_EXTENSION_TYPE = 0;
 const SIGNATURE_SIZE = 64;
 const ZERO_SIGNATURE = "00".repeat(SIGNATURE_SIZE);
 export const AMOUNT_MAX = 2n ** 63n - 1n;
@@ -66,6 +69,7 @@ function encodeAuthorization(format: Transaction["format"], publicKey: Hex, sign
 }
 
 function encodeOperationFields({ format, operation }: Pick<Transaction, "format" | "operation">): Buffer[] {
+  if (isControlOperation(operation)) return encodeControlFields(operation);
   const selectFormat2Parts = (...parts: Buffer[]) => (format === 2 ? parts : []);
   const encodeCurrency = ({ currency = "" }) => selectFormat2Parts(Buffer.from(currency));
   const encodeCosignatures = () =>
@@ -215,7 +219,7 @@ function encodeUnsignedFields(unsigned: UnsignedTransaction): Buffer[] {
   const nonceParts = nonce === undefined ? [] : [encodeUint64(nonce)];
   if (format !== 2)
     return [encodeUint32(sender), ...nonceParts, encodeUint64(expiry_height), ...encodeOperation(unsigned)];
-  const extensionCount = 0;
+  const { approvals = [] } = unsigned;
   return [
     encodeUint32(sender),
     ...[generation, expiry_height].map(encodeUint64),
@@ -224,7 +228,14 @@ function encodeUnsignedFields(unsigned: UnsignedTransaction): Buffer[] {
     ...nonceParts,
     encodeUint64(expiry_time_ms),
     ...encodeOperation(unsigned),
-    encodeUint8(extensionCount),
+    encodeUint8(approvals.length),
+    ...approvals.flatMap((approval) => [
+      encodeUint8(APPROVAL_EXTENSION_TYPE),
+      encodeUint32(approval.account_id),
+      encodeUint64(approval.expiry_time_ms),
+      parseHex(approval.public_key),
+      parseHex(approval.signature, SIGNATURE_SIZE),
+    ]),
   ];
 }
 
@@ -255,6 +266,31 @@ function computeCosignerMessage(chain: Chain, fields: SignedFields, accountId: n
 function computeSignedMessage(chain: Chain, fields: SignedFields): Buffer {
   if (fields.format === 2) return computeFormat2Message(chain, fields, fields.sender);
   return parseHex(hashParts("transaction signing", [parseHex(chain.chainId), encodeSignedFields(fields)]));
+}
+
+function computeApprovalMessage(
+  chain: Chain,
+  unsigned: UnsignedTransaction,
+  { account_id, expiry_time_ms }: Pick<Approval, "account_id" | "expiry_time_ms">,
+): Buffer {
+  const cosignatures = listCosignatures(unsigned.operation).map((each) => ({
+    ...each,
+    public_key: "00".repeat(32),
+    signature: ZERO_SIGNATURE,
+  }));
+  const operation = replaceCosignatures(unsigned.operation, cosignatures);
+  // The last part is the count of extensions.
+  const parts = encodeUnsignedFields({ ...unsigned, expiry_time_ms, operation, approvals: [] }).slice(0, -1);
+  return parseHex(hashParts("approval", [parseHex(chain.chainId), encodeUint32(account_id), ...parts]));
+}
+
+/** Adds the approvals of the sender's signers `keys`. `unsigned` has no cosigner. */
+export function approveTransaction(chain: Chain, unsigned: UnsignedTransaction, keys: KeyPair[]): UnsignedTransaction {
+  if (keys.length === 0) return unsigned;
+  const terms = { account_id: unsigned.sender, expiry_time_ms: unsigned.expiry_time_ms ?? "0" };
+  const message = computeApprovalMessage(chain, unsigned, terms);
+  const approvals = keys.map((key) => ({ ...terms, public_key: key.publicKey, signature: signMessage(key, message) }));
+  return { ...unsigned, approvals: approvals.sort((a, b) => (a.public_key < b.public_key ? -1 : 1)) };
 }
 
 export interface Cosigner {
@@ -300,10 +336,13 @@ export function verifySignature(publicKey: Hex, message: Buffer, signature: Hex)
   return verify(null, message, key, parseHex(signature, SIGNATURE_SIZE));
 }
 
-/** Verifies the sender's signature and all cosignatures, each under the key that accompanies it. */
+/** Verifies the sender's signature, all cosignatures and all approvals, each under the key that accompanies it. */
 export function hasValidSignature(chain: Chain, transaction: Transaction): boolean {
   return (
     verifySignature(transaction.public_key, computeSignedMessage(chain, transaction), transaction.signature) &&
+    (transaction.approvals ?? []).every((approval) =>
+      verifySignature(approval.public_key, computeApprovalMessage(chain, transaction, approval), approval.signature),
+    ) &&
     listCosignatures(transaction.operation).every(({ account_id, public_key, signature }) =>
       verifySignature(public_key, computeCosignerMessage(chain, transaction, account_id), signature),
     )
@@ -318,7 +357,8 @@ const FIELD_HASH_DOMAINS: Record<number, string> = {
   10: "operation",
 };
 
-export function hashEncodedTransaction(bytes: Buffer): Hex {
+export function hashEncodedTransaction(bytes: Buffer, hasApprovals: boolean): Hex {
+  if (hasApprovals) return hashParts("approved transaction", [bytes]);
   const isFormat2 = bytes.readUInt8(KIND_OFFSET) === FORMAT_2_MARKER;
   const identifierSize = bytes[KIND_OFFSET + 1] === 1 ? ID_SIZE + 2 : 8;
   const kindOffset = KIND_OFFSET + (isFormat2 ? 2 + identifierSize + 8 : 0);
@@ -335,7 +375,7 @@ export function hashEncodedTransaction(bytes: Buffer): Hex {
 }
 
 export function hashTransaction(transaction: Transaction): Hex {
-  return hashEncodedTransaction(encodeTransaction(transaction));
+  return hashEncodedTransaction(encodeTransaction(transaction), Boolean(transaction.approvals?.length));
 }
 
 /** Ignores cosignatures, the order of legs, and currencies unless both transactions have them. */

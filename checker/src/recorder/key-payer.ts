@@ -2,7 +2,12 @@
 import { randomUUID } from "node:crypto";
 import type { Hex, Operation, PaymentAttempt, Transaction, TransactionResponse } from "../format/api.js";
 import { derivePaymentId } from "../format/payment-id.js";
-import { cosignTransaction, type UnsignedTransaction } from "../format/transaction.js";
+import {
+  approveTransaction,
+  cosignTransaction,
+  type KeyPair,
+  type UnsignedTransaction,
+} from "../format/transaction.js";
 import type { Random } from "../support/random.js";
 import { sleep } from "../support/time.js";
 import type { PaymentLookup, RecordingClient } from "./recording-client.js";
@@ -18,6 +23,8 @@ export interface Signer {
 export interface KeyedPayment extends Signer {
   operation: Operation;
   cosigners?: Signer[];
+  /** Signers of the wallet. Not with `cosigners`. */
+  approvers?: KeyPair[];
   fields?: Partial<UnsignedTransaction>;
 }
 
@@ -53,7 +60,7 @@ export class KeyPayer {
   /** Each call gives other bytes, as another worker's signature does. */
   sign(payment: KeyedPayment): Transaction {
     const { client } = this;
-    const { wallet, operation, cosigners = [], fields } = payment;
+    const { wallet, operation, cosigners = [], approvers = [], fields } = payment;
     const attempt = fields?.payment ?? this.createAttempt(payment);
     const unsigned = client.applyFormat({
       format: 2,
@@ -70,7 +77,12 @@ export class KeyPayer {
     }));
     const transaction = client.sign(
       wallet.key,
-      cosignTransaction(client.chain, unsigned, wallet.key.publicKey, parties),
+      cosignTransaction(
+        client.chain,
+        approveTransaction(client.chain, unsigned, approvers),
+        wallet.key.publicKey,
+        parties,
+      ),
     );
     for (const signer of [payment, ...cosigners])
       if (signer.key !== undefined && !fields?.payment)

@@ -5,6 +5,7 @@ import { removeCurrencies, signTransaction } from "../format/transaction.js";
 import type { WriteEvent } from "../history.js";
 import { createRange } from "../support/collections.js";
 import type { Random } from "../support/random.js";
+import { controlWallet } from "./control-scenario.js";
 import type { CurrencyWorkload } from "./currency-workload.js";
 import { importWallet } from "./import-scenario.js";
 import { type KeyedPayment, KeyPayer } from "./key-payer.js";
@@ -45,6 +46,7 @@ export class KeyWorkload {
       [3, () => this.payWithCommonCosigner(signal)],
       [2, () => this.cosignForCurrencyWallet(signal)],
       [6, () => reserveAndResolve(payer, this.wallets, random, signal)],
+      [2, () => controlWallet(payer, this.registrar, this.treasury, this.drawWallet(), random, signal)],
       [2, () => this.payInBatch()],
       [3, () => this.payAfterSkippedTransaction(signal)],
       [1, () => payer.pay(this.drawFailingPayment(), signal)],

@@ -1,6 +1,7 @@
 import type { BatchResponse, Handover, Membership, NodeStatus, OutcomeEntry } from "../format/api.js";
 import type { FinalRegistryProof, Receipt, Registry, Transaction, TransactionResponse } from "../format/api.js";
 import type { Chain } from "../format/chain.js";
+import { isOpening } from "../format/controls.js";
 import { applyDelta, isOccupied, isReplica, parseNodeIndex, servesClients } from "../format/membership.js";
 import { createInitialRegistry, getGeneration } from "../format/registry.js";
 import type { KeyPair, UnsignedTransaction } from "../format/transaction.js";
@@ -107,7 +108,7 @@ export class RecordingClient {
     for (const [key, { transaction, proof, timeMs }] of this.receipts) {
       if (timeMs < startMs) continue;
       this.receipts.delete(key);
-      const openedId = transaction.operation.kind === "open_account" ? proof.records[0]?.opened_account : undefined;
+      const openedId = isOpening(transaction.operation) ? proof.records[0]?.opened_account : undefined;
       if (openedId) this.endangeredAccountIds.add(openedId);
     }
     this.finalizedHeight = this.registryHeight = 0;

@@ -2,6 +2,7 @@
 import { createHash } from "node:crypto";
 import type { AccountReport, OutcomePage, Transaction, TransactionResponse } from "../format/api.js";
 import { type BlockSummary, summarizeBlockData } from "../format/block-data.js";
+import { isOpening } from "../format/controls.js";
 import { formatUseKey } from "../format/transaction.js";
 import { isReplica } from "../format/membership.js";
 import { isConclusive, type Request } from "../history.js";
@@ -155,7 +156,7 @@ export class Sweep {
       ),
     );
     const walletIds = [...client.receipts.values()]
-      .filter(({ transaction }) => transaction.operation.kind === "open_account")
+      .filter(({ transaction }) => isOpening(transaction.operation))
       .flatMap(({ proof }) => proof.records.map((record) => record.opened_account));
     const accountIds = new Set([...walletIds, ...client.endangeredAccountIds]);
     await this.requestAll([...accountIds], "account", (id) => client.fetchAccount(holder, id));

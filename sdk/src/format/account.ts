@@ -18,6 +18,7 @@ import {
   uint8,
   type ValueOf,
 } from "./codec.js";
+import { controlsCodec, recoveryStateCodec, signerStateCodec } from "./controls.js";
 import { hashBytes } from "./hash.js";
 import { attemptStates, paymentIdCodec } from "./payment-id.js";
 
@@ -48,6 +49,7 @@ const accountCodec = defineStructure({
   sections: defineOptional(sectionsCodec),
   entry_count: defineOptional(uint64),
   reservations: defineOptional(reservationsCodec),
+  controls: defineOptional(controlsCodec),
 });
 export type Account = ValueOf<typeof accountCodec>;
 
@@ -106,11 +108,13 @@ export function hashAccountBase(account: Account, nonceTreeRoot: string | undefi
 }
 
 const reservationSectionType = 1;
+const signerSectionType = 2;
+const recoverySectionType = 3;
 const entryCountSectionType = 4;
 
-/** Returns `sections` with those of `reservations` and `entry_count`. A hash in their place would hide them. */
+/** Returns `sections` with those of `reservations`, `controls` and `entry_count`. A hash in their place would hide them. */
 export function listAllSections(account: Account): AccountSection[] {
-  const { salt = "0", entry_count: count = "0", reservations } = account;
+  const { salt = "0", entry_count: count = "0", reservations, controls: { signers, recovery } = {} } = account;
   const sections = [...(account.sections ?? [])];
   const addSection = (type: number, domain: string, bytes: Buffer | undefined) => {
     if (sections.some((section) => section.type === type)) {
@@ -121,6 +125,8 @@ export function listAllSections(account: Account): AccountSection[] {
     sections.splice(sections.filter((section) => section.type < type).length, 0, { type, hash });
   };
   addSection(reservationSectionType, "reservations", reservations && encodeValue(reservationsCodec, reservations));
+  addSection(signerSectionType, "signers", signers && encodeValue(signerStateCodec, signers));
+  addSection(recoverySectionType, "key recovery", recovery && encodeValue(recoveryStateCodec, recovery));
   addSection(entryCountSectionType, "entry count", count === "0" ? undefined : encodeValue(uint64, count));
   return sections;
 }

@@ -18,6 +18,7 @@ import {
   uint64,
   type ValueOf,
 } from "./codec.js";
+import { recoveryPolicyCodec, signerPolicyCodec } from "./controls.js";
 import { membershipChangeCodec } from "./membership.js";
 import { paymentAttemptCodec, paymentIdCodec } from "./payment-id.js";
 import { registryChangeCodec } from "./registry.js";
@@ -112,6 +113,16 @@ export const format2OperationCodec = defineVariant({
   }),
   void_reservation: defineStructure({ reservation: reservationCodec }),
   expire_reservation: defineStructure({ reservation: reservationCodec }),
+  set_recovery: defineStructure({ policy: defineOptional(recoveryPolicyCodec) }),
+  request_recovery: defineStructure({ account_id: uint32, new_key: bytes32 }),
+  cancel_recovery: defineStructure({ account_id: uint32 }),
+  complete_recovery: defineStructure({ account_id: uint32, new_key: bytes32 }),
+  set_signers: defineStructure({ policy: signerPolicyCodec, new_key: bytes32 }),
+  open_recoverable_account: defineStructure({
+    owner_key: bytes32,
+    currency: currencyCode,
+    policy: recoveryPolicyCodec,
+  }),
 });
 /** Only format 2 has the `currency` of an amount, and the `payment` of a cosignature. */
 export type Operation = ValueOf<typeof format2OperationCodec>;

@@ -42,6 +42,10 @@ export const outcomeCodec = defineEnumeration([
   "reservation_captured",
   "reservation_voided",
   "reservation_expired",
+  "not_recovery_account",
+  "recovery_not_requested",
+  "recovery_delay_pending",
+  "hot_key_limit_reached",
 ]);
 export type Outcome = ValueOf<typeof outcomeCodec>;
 

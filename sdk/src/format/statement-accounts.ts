@@ -23,7 +23,10 @@ export function listStatementAccounts({ sender, operation, outcome, opened_accou
 }
 
 function listModifiedAccounts(sender: number, operation: Operation): number[] {
-  if (operation.kind === "set_frozen") return [operation.account_id];
+  if ("account_id" in operation) return [operation.account_id];
+  if (operation.kind === "set_recovery" || operation.kind === "open_recoverable_account") {
+    return operation.policy === undefined ? [] : [operation.policy.recovery_account];
+  }
   if (operation.kind === "change_registry") {
     return [...operation.delta.grants, ...operation.delta.revocations]
       .filter(({ role }) => role === "registrar")

@@ -5,6 +5,7 @@ import {
   type Codec,
   createJsonError,
   defineDefaulted,
+  defineListParser,
   defineOptional,
   defineOptionalParser,
   definePrefixed,
@@ -14,6 +15,8 @@ import {
   uint32,
   uint64,
   uint64Max,
+  uint8,
+  type ValueOf,
 } from "./codec.js";
 import { hashBytes, hashForSigning, padBytes } from "./hash.js";
 import {
@@ -26,6 +29,15 @@ import {
 } from "./operation.js";
 import { type PaymentAttempt, paymentAttemptCodec } from "./payment-id.js";
 
+const approvalCodec = defineStructure({
+  account_id: uint32,
+  expiry_time_ms: uint64,
+  public_key: bytes32,
+  signature: signatureCodec,
+});
+/** The consent of one of the signers of the sender or of a cosigner. */
+export type Approval = ValueOf<typeof approvalCodec>;
+
 export interface UnsignedTransaction {
   /** Absent in format 1, which has no `generation`, `payment` or `expiry_time_ms` either. */
   format?: 2;
@@ -37,6 +49,8 @@ export interface UnsignedTransaction {
   expiry_height: string;
   expiry_time_ms?: string;
   operation: Operation;
+  /** Only in format 2. By ascending account and key. */
+  approvals?: Approval[];
   public_key: string;
 }
 
@@ -45,7 +59,7 @@ export interface Transaction extends UnsignedTransaction {
 }
 
 const format2Marker = 255;
-const extensionCount = 0;
+const approvalExtensionType = 0;
 const signatureSize = 64;
 const zeroSignature = "00".repeat(signatureSize);
 const paddedTransactionSize = 192;
@@ -66,6 +80,14 @@ const format2Nonce: Codec<string | undefined> = {
   ...defineOptionalParser(uint64),
   write(writer, value) {
     if (value !== undefined) uint64.write(writer, value);
+  },
+};
+
+const extensionsCodec: Codec<Approval[] | undefined> = {
+  ...defineOptionalParser(defineListParser(approvalCodec)),
+  write(writer, approvals = []) {
+    uint8.write(writer, approvals.length);
+    for (const approval of approvals) definePrefixed([approvalExtensionType], approvalCodec).write(writer, approval);
   },
 };
 
@@ -109,7 +131,8 @@ function defineFormat2(operation: Codec<Operation>): Codec<Transaction> {
     nonce: format2Nonce,
     expiry_time_ms: defineDefaulted(uint64, "0"),
     operation,
-    public_key: definePrefixed([extensionCount, authorizationKeyCount], bytes32),
+    approvals: extensionsCodec,
+    public_key: definePrefixed([authorizationKeyCount], bytes32),
     signature: signatureCodec,
   });
 }
@@ -144,6 +167,8 @@ const hashedTransactionCodec = defineTransaction(
 );
 
 export function hashTransaction(transaction: Transaction): string {
+  if (transaction.approvals?.length)
+    return hashBytes("approved transaction", encodeValue(transactionCodec, transaction));
   return hashBytes("transaction", padBytes(encodeValue(hashedTransactionCodec, transaction), paddedTransactionSize));
 }
 
@@ -177,6 +202,17 @@ export function getCosigningMessage(chainId: string, transaction: UnsignedTransa
   );
   const digest = hashForSigning("cosigning", chainId, bytes.subarray(0, -publicKeySize));
   return Buffer.from(hashBytes("cosigner", Buffer.concat([digest, account])), "hex");
+}
+
+/** Returns what a signer of `accountId` signs, for an approval that has the `expiry_time_ms` of `transaction`. */
+export function getApprovalMessage(chainId: string, transaction: UnsignedTransaction, accountId: number): Buffer {
+  const operation = mapCosignatures(transaction.operation, (cosignatures) =>
+    cosignatures.map((cosignature) => ({ ...cosignature, public_key: "00".repeat(32), signature: zeroSignature })),
+  );
+  // The two counts and the sender's key.
+  const trailerSize = 34;
+  const terms = encodeUnsigned({ ...transaction, approvals: [] }, operation).subarray(0, -trailerSize);
+  return hashForSigning("approval", chainId, Buffer.concat([encodeValue(uint32, accountId), terms]));
 }
 
 /** Returns the inclusive range of nonces in the transaction's outcome record. */

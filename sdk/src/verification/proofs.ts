@@ -10,6 +10,7 @@ import {
   listAllSections,
   type NonceRange,
 } from "../format/account.js";
+import type { RecoveryState, SignerState } from "../format/controls.js";
 import { hashOutcomeRecord, type Outcome, type OutcomeProof, type Receipt } from "../format/receipt.js";
 import { getRecordedNonces, hashTransaction, type Transaction } from "../format/transaction.js";
 import { formatAmount } from "../format/text.js";
@@ -28,7 +29,7 @@ export interface FinalOutcome {
   /** The position among the block's outcomes. */
   index: number;
   transaction: Transaction;
-  /** The new account of an applied `open_account`. */
+  /** The new account of an applied `open_account` or `open_recoverable_account`. */
   openedAccount?: number;
   receipt: Receipt;
 }
@@ -45,7 +46,11 @@ export interface FinalAccount {
   availableBalance: string;
   availableMinorUnits: bigint;
   reservationCount: number;
+  /** With `signers`, it is the hot key. */
   publicKey: string;
+  signers?: SignerState;
+  /** Its `request` is a pending replacement of the key, unless a later `generation` has started. */
+  recovery?: RecoveryState;
   isRegistrar: boolean;
   isFrozen: boolean;
   mode: AccountMode;
@@ -98,7 +103,7 @@ export class VerifiedRecords {
     const index = this.proof.indexes[recordIndex] as number;
     const siblings = this.tree.getSiblings(index);
     const proof = { indexes: [index], records: [record], siblings, finality: this.proof.finality };
-    const isOpening = transaction.operation.kind === "open_account" && record.outcome === "applied";
+    const isOpening = "owner_key" in transaction.operation && record.outcome === "applied";
     return {
       status: "final",
       outcome: transaction.operation.kind === "cancel_nonces" ? "cancelled" : record.outcome,
@@ -144,6 +149,7 @@ export async function verifyAccountProof(
     availableMinorUnits,
     reservationCount: account.reservations?.count ?? 0,
     publicKey: account.key,
+    ...account.controls,
     isRegistrar: account.is_registrar,
     isFrozen: account.is_frozen ?? false,
     mode: account.mode ?? "legacy",

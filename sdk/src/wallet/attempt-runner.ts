@@ -36,8 +36,9 @@ export class AttemptRunner {
     private readonly session: Session,
     private readonly accountId: number,
     signer: Signer,
+    approvers: readonly Signer[] = [],
   ) {
-    this.#signer = new TransactionSigner(session, accountId, signer);
+    this.#signer = new TransactionSigner(session, accountId, signer, approvers);
     this.#submitter = new Submitter(session);
   }
 

@@ -6,7 +6,7 @@ import { derivePaymentId } from "../format/payment-id.js";
 import { encodePublicKey } from "../format/public-key.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import type { WalletCurrency } from "../session/account-cache.js";
-import type { Signer } from "../signer.js";
+import { copyApprovers, type Signer } from "../signer.js";
 import type { CosigningParty, Intent } from "./intent.js";
 import {
   type Amount,
@@ -24,6 +24,8 @@ import {
 export interface Cosigner {
   account: AccountName;
   signer: Signer;
+  /** Further signers of the account, as in `WalletOptions`. */
+  approvers?: readonly Signer[];
   /** The cosigner's own key for the operation. It applies at most once, whichever wallet sends it. */
   idempotencyKey: string;
   /** The open attempt of that key. The default is 0; it is higher only if the cosigner has itself sent a failed one. */
@@ -69,6 +71,7 @@ const supplyFields: FieldTypes<SupplyRequest> = { ...freezeFields, ...amountFiel
 const cosignerFields: FieldTypes<Cosigner> = {
   account: parsedSeparately,
   signer: ["object"],
+  approvers: ["object"],
   idempotencyKey: parsedSeparately,
   attempt: ["number"],
 };
@@ -196,7 +199,7 @@ function parseCosigners(
 }
 
 function parseCosigner(name: string, cosigner: Partial<Cosigner>, chainId: string): CosigningParty {
-  const { account, signer, idempotencyKey, attempt = 0 } = copyRequest(name, cosigner, cosignerFields);
+  const { account, signer, approvers, idempotencyKey, attempt = 0 } = copyRequest(name, cosigner, cosignerFields);
   if (typeof signer?.sign !== "function") throw new LedgerError("request_invalid", `${name}.signer is not a Signer`);
   if (idempotencyKey === undefined) {
     throw new LedgerError(
@@ -207,5 +210,10 @@ function parseCosigner(name: string, cosigner: Partial<Cosigner>, chainId: strin
   encodePublicKey(`${name}.signer.publicKey`, signer.publicKey);
   validateAttempt(`${name}.attempt`, attempt);
   const accountId = parseAccountName(account ?? "");
-  return { accountId, signer, payment: { id: derivePaymentId(chainId, accountId, idempotencyKey), attempt } };
+  return {
+    accountId,
+    signer,
+    approvers: copyApprovers("request_invalid", `${name}.approvers`, approvers),
+    payment: { id: derivePaymentId(chainId, accountId, idempotencyKey), attempt },
+  };
 }

@@ -11,6 +11,7 @@ import type { Signer } from "../signer.js";
 export interface CosigningParty {
   accountId: number;
   signer: Signer;
+  approvers?: readonly Signer[];
   payment: PaymentAttempt;
 }
 

@@ -4,6 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519";
 
 import { LedgerError } from "../errors.js";
 import { copyRequest, type FieldTypes, parsedSeparately } from "../format/fields.js";
+import { controlDurationMsMax, type RecoveryPolicy } from "../format/controls.js";
 import type { Operation } from "../format/operation.js";
 import { attemptMax, validateIdempotencyKey } from "../format/payment-id.js";
 import { encodePublicKey, parsePublicKey } from "../format/public-key.js";
@@ -49,11 +50,21 @@ export type PaymentRequest = ReferencedRequest &
     currency?: string;
   };
 
+export interface RecoveryOptions {
+  /** The account that may replace the key. */
+  account: AccountName;
+  /** The owner's time to cancel a request: at most 366 days. */
+  delayMs: number;
+  /** Blocks that must pass too. The default is one for each 5 seconds. */
+  delayBlockCount?: number;
+}
+
 export interface OpenAccountRequest extends IdempotentRequest {
   /** 32 bytes, or the text of `formatPublicKey`. */
   ownerKey: Uint8Array | string;
   /** An ISO 4217 code. */
   currency: string;
+  recovery?: RecoveryOptions;
 }
 
 export interface RotateKeyRequest extends IdempotentRequest {
@@ -79,12 +90,37 @@ const openingFields: FieldTypes<OpenAccountRequest> = {
   ...idempotentFields,
   ownerKey: parsedSeparately,
   currency: parsedSeparately,
+  recovery: ["object"],
 };
-const rotationFields: FieldTypes<RotateKeyRequest> = { ...idempotentFields, newKey: parsedSeparately };
+const recoveryFields: FieldTypes<RecoveryOptions> = {
+  account: parsedSeparately,
+  delayMs: ["number"],
+  delayBlockCount: ["number"],
+};
+/** The longest interval between the blocks of an idle ledger. */
+const idleBlockIntervalMsMax = 5000;
+export const rotationFields: FieldTypes<RotateKeyRequest> = { ...idempotentFields, newKey: parsedSeparately };
 
 export function validateAttempt(name: string, attempt: number, valueMax = attemptMax): void {
   if (Number.isInteger(attempt) && attempt >= 0 && attempt <= valueMax) return;
   throw createArgumentError("request_invalid", name, attempt, `an integer from 0 to ${valueMax}`);
+}
+
+export function validatePositiveInteger(name: string, value: number, valueMax: number): void {
+  if (Number.isInteger(value) && value >= 1 && value <= valueMax) return;
+  throw createArgumentError("request_invalid", name, value, `an integer from 1 to ${valueMax}`);
+}
+
+export function createRecoveryPolicy(callerOptions: RecoveryOptions): RecoveryPolicy {
+  const options = copyRequest("recovery", callerOptions, recoveryFields);
+  const { delayMs, delayBlockCount = Math.max(Math.floor(delayMs / idleBlockIntervalMsMax), 1) } = options;
+  validatePositiveInteger("recovery.delayMs", delayMs, controlDurationMsMax);
+  validatePositiveInteger("recovery.delayBlockCount", delayBlockCount, 2 ** 32 - 1);
+  return {
+    recovery_account: parseAccountName(options.account),
+    delay_ms: String(delayMs),
+    delay_block_count: delayBlockCount,
+  };
 }
 
 /** Also checks the field names, the key and the attempt, which needs no producer. */
@@ -135,11 +171,13 @@ export function createReferencedIntent(
 
 export function createOpening(callerRequest: OpenAccountRequest): Intent {
   const request = copyIdempotentRequest(callerRequest, openingFields);
-  const { ownerKey, currency } = request;
+  const { ownerKey, currency, recovery } = request;
   if (typeof currency !== "string" || !/^[A-Z]{3}$/.test(currency)) {
     throw createArgumentError("currency_invalid", "currency", currency, "three uppercase letters");
   }
-  return createIntent(request, { kind: "open_account", owner_key: encodeAccountKey("ownerKey", ownerKey), currency });
+  const fields = { owner_key: encodeAccountKey("ownerKey", ownerKey), currency };
+  if (recovery === undefined) return createIntent(request, { kind: "open_account", ...fields });
+  return createIntent(request, { kind: "open_recoverable_account", ...fields, policy: createRecoveryPolicy(recovery) });
 }
 
 export function createRotation(callerRequest: RotateKeyRequest): Intent {
@@ -171,7 +209,7 @@ export function getMinorUnits(
 }
 
 /** Producers refuse a key without prime order, but a refusal has no proof, so it would leave the request unresolved. */
-function encodeAccountKey(name: string, value: Uint8Array | string): string {
+export function encodeAccountKey(name: string, value: Uint8Array | string): string {
   const key = typeof value === "string" ? parsePublicKey(value, name) : value;
   const encodedKey = encodePublicKey(name, key);
   if (hasPrimeOrder(key)) return encodedKey;

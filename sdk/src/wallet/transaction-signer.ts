@@ -5,6 +5,7 @@ import { mapCosignatures, type Operation } from "../format/operation.js";
 import type { PaymentAttempt } from "../format/payment-id.js";
 import { encodePublicKey } from "../format/public-key.js";
 import {
+  getApprovalMessage,
   getCosigningMessage,
   getSigningMessage,
   type Transaction,
@@ -52,6 +53,7 @@ export class TransactionSigner {
     private readonly session: Session,
     private readonly accountId: number,
     private readonly signer: Signer,
+    private readonly approvers: readonly Signer[],
   ) {
     this.#publicKey = encodePublicKey("signer.publicKey", signer.publicKey);
   }
@@ -74,8 +76,36 @@ export class TransactionSigner {
       operation: addCosigners(operation, cosigners),
       public_key: this.#publicKey,
     };
+    const parties = [{ accountId: this.accountId, approvers: this.approvers }, ...cosigners];
+    if (parties.some(({ approvers }) => approvers?.length)) fields = await this.#addApprovals(fields, parties);
     if (cosigners.length > 0) fields = await this.#addCosignatures(fields, cosigners);
     return { ...signingTime, transaction: { ...fields, signature: await this.#batcher.processItem(fields, deadline) } };
+  }
+
+  async #addApprovals(
+    transaction: UnsignedTransaction,
+    parties: Pick<CosigningParty, "accountId" | "approvers">[],
+  ): Promise<UnsignedTransaction> {
+    const approvals = await Promise.all(
+      parties.flatMap(({ accountId, approvers = [] }) => {
+        const message = getApprovalMessage(this.session.chain.chainId, transaction, accountId);
+        return approvers.map(async (approver, index) => ({
+          account_id: accountId,
+          expiry_time_ms: transaction.expiry_time_ms ?? "0",
+          public_key: encodePublicKey("publicKey", approver.publicKey),
+          signature: await this.#callSigner(
+            `account ${accountId}: approvers[${index}]`,
+            approver,
+            message,
+            transaction,
+          ),
+        }));
+      }),
+    );
+    approvals.sort(
+      (left, right) => left.account_id - right.account_id || (left.public_key < right.public_key ? -1 : 1),
+    );
+    return { ...transaction, approvals };
   }
 
   /** Runs outside the batcher, so that a silent cosigner delays only its own transaction. */

@@ -4,11 +4,22 @@ import { derivePaymentId, enableIdsId, normalizeIdempotencyKey } from "../format
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { createImportError } from "../session/account-cache.js";
 import type { AccountState, CallScope, Session, TransactionStatus } from "../session/session.js";
-import type { Signer } from "../signer.js";
+import { copyApprovers, type Signer } from "../signer.js";
 import type { BatchProgress } from "../transport/deadline.js";
 import { limitTime } from "../transport/retry.js";
 import type { FinalOutcome } from "../verification/proofs.js";
 import { AttemptRunner, type LastAttempt } from "./attempt-runner.js";
+import {
+  type CancelRecoveryRequest,
+  createRecoveryCancellation,
+  createRecoveryChange,
+  createRecoveryKeyStep,
+  createSignerChange,
+  createSignerRemoval,
+  type RecoveryKeyRequest,
+  type SetRecoveryRequest,
+  type SetSignersRequest,
+} from "./control-requests.js";
 import {
   type AtomicTransferRequest,
   createAtomicTransfer,
@@ -47,7 +58,10 @@ import { fetchKeyStatuses, UnmatchedPayments } from "./unmatched-payments.js";
 
 export interface WalletOptions {
   account: AccountName;
+  /** The account's key. If the account has signers: one of them, or its hot key. */
   signer: Signer;
+  /** Further signers of the account. Each approves every transaction. */
+  approvers?: readonly Signer[];
   /**
    * Declares that no idempotency key which a version before 0.3.0 paid from this account will be requested again; such a
    * key would pay twice. An account in the mode `legacy` then switches to `ids` without an import, and refuses format 1.
@@ -58,6 +72,7 @@ export interface WalletOptions {
 const walletFields: FieldTypes<WalletOptions> = {
   account: parsedSeparately,
   signer: ["object"],
+  approvers: ["object"],
   earlierKeys: ["string"],
 };
 
@@ -98,7 +113,8 @@ export class Wallet {
     validateWalletOptions(options);
     this.accountId = parseAccountName(options.account);
     this.#session = session;
-    this.#runner = new AttemptRunner(session, this.accountId, options.signer);
+    const approvers = copyApprovers("option_invalid", "options.approvers", options.approvers);
+    this.#runner = new AttemptRunner(session, this.accountId, options.signer, approvers);
     this.#unmatchedPayments = new UnmatchedPayments(session, this.accountId, this.#runner);
     this.#hasNoEarlierKeys = options.earlierKeys === "none";
   }
@@ -202,6 +218,39 @@ export class Wallet {
   /** Afterwards, create a wallet with the new key's signer. It can finish unresolved payments. */
   async rotateKey(request: RotateKeyRequest): Promise<FinalOutcome> {
     return this.#executeIntent(createRotation(request));
+  }
+
+  /** Names or removes the account that may replace this one's key. Either cancels a request. */
+  async setRecovery(request: SetRecoveryRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createRecoveryChange(request, this.accountId));
+  }
+
+  /** Starts the delay for a new key. Needs the wallet of the account's recovery account. */
+  async requestRecovery(request: RecoveryKeyRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createRecoveryKeyStep("request_recovery", request));
+  }
+
+  /** Needs the account's own wallet, or that of its recovery account. */
+  async cancelRecovery(request: CancelRecoveryRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createRecoveryCancellation(request, this.accountId));
+  }
+
+  /** After the delay, replaces the account's key and removes its signers. Needs the wallet of its recovery account. */
+  async completeRecovery(request: RecoveryKeyRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createRecoveryKeyStep("complete_recovery", request));
+  }
+
+  /** Replaces the signers and the hot key. The account's earlier key loses its authority. */
+  async setSigners(request: SetSignersRequest): Promise<FinalOutcome> {
+    const scope = this.#session.createScope();
+    const fetchCurrency = (copy: KeyRequest) =>
+      this.#limitLookup(scope, copy, this.#session.accounts.fetchCurrency(scope, this.accountId));
+    return this.#executeIntent(await createSignerChange(request, fetchCurrency), scope);
+  }
+
+  /** Returns all authority to `newKey`. */
+  async removeSigners(request: RotateKeyRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createSignerRemoval(request));
   }
 
   /** Lets `readStatement` prove that it omits nothing. Verifiers before version 0.3.0 then reject the account's proofs. */

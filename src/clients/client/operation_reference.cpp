@@ -21,7 +21,8 @@ std::optional<ClientReference> find_reference(const Operation& operation) {
       [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
                      StartGeneration> auto&) { return std::optional<ClientReference>(); },
       [](const IdMaintenance auto&) { return std::optional<ClientReference>(); },
-      [](const ResolutionKind auto&) { return std::optional<ClientReference>(); });
+      [](const ResolutionKind auto&) { return std::optional<ClientReference>(); },
+      [](const ControlKind auto&) { return std::optional<ClientReference>(); });
 }
 
 Operation replace_reference(const Operation& operation, const ClientReference& reference) {
@@ -33,7 +34,8 @@ Operation replace_reference(const Operation& operation, const ClientReference& r
       },
       [&](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
                       StartGeneration> auto&) { return operation; },
-      [&](const IdMaintenance auto&) { return operation; }, [&](const ResolutionKind auto&) { return operation; });
+      [&](const IdMaintenance auto&) { return operation; }, [&](const ResolutionKind auto&) { return operation; },
+      [&](const ControlKind auto&) { return operation; });
 }
 
 ClientReference generate_reference() {
@@ -54,7 +56,7 @@ bool has_caller_reference(const Operation& operation) {
 }
 
 bool is_repeatable_kind(const Operation& operation) {
-  return find_reference(operation) || std::holds_alternative<OpenAccount>(operation);
+  return find_reference(operation) || find_opening(operation);
 }
 
 }  // namespace proofledger

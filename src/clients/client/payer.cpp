@@ -137,14 +137,9 @@ class Payer::Run {
     for (const Step& step : steps) {
       const KeyedPayment& payment = payments_[step.index];
       PROOFLEDGER_RETURN_IF_ERROR(check_operation_format(payment.operation, TransactionFormat::version_2));
-      transactions.push_back({.sender = payer_.account_id_,
-                              .nonce = no_nonce,
-                              .expiry_height = no_expiry_height,
-                              .operation = payment.operation,
-                              .format = TransactionFormat::version_2,
-                              .payment = PaymentAttempt{payment.id, step.attempt},
-                              .generation = context->generation,
-                              .expiry_time_ms = expiry_time_ms});
+      transactions.push_back(make_attempt_transaction(payer_.account_id_, {payment.id, step.attempt}, payment.operation,
+                                                      context->generation, expiry_time_ms));
+      PROOFLEDGER_RETURN_IF_ERROR(collect_approvals(transactions.back(), options.approval_source));
       PROOFLEDGER_RETURN_IF_ERROR(
           sign_cosignatures(transactions.back(), chain_id, public_key, options.cosigner_key_seeds));
     }

@@ -15,6 +15,8 @@ struct PayerOptions {
   /// No block with a later timestamp executes a payment, which then ends as `unknown` with the error "expired". Without
   /// it, each signature is valid for 10 minutes, and is renewed until the client's submission_timeout.
   std::optional<uint64_t> expiry_time_ms;
+  /// For wallets with signers. key_seed is then a signer's key or the hot key.
+  ApprovalSource approval_source;
 };
 
 /// Pays and looks up the payment ids of one wallet, and stores nothing. The methods block, and are thread-safe. For

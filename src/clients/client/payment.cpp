@@ -56,13 +56,15 @@ Result<SubmissionResult> resolve_chosen_nonce(const OperationRequest& request, c
 
 // Verification accepts only canonical signatures, so nobody without the key can turn this one into another.
 Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
-                                         const SignedHandler& on_signed, const KeySeeds& cosigner_key_seeds) {
+                                         const SignedHandler& on_signed, const KeySeeds& cosigner_key_seeds,
+                                         const ApprovalSource& approval_source) {
   const Hash& chain_id = client.get_chain().chain_id;
   transaction.format = TransactionFormat::version_2;
   Result<SigningContext> context = client.get_signing_context();
   PROOFLEDGER_RETURN_IF_ERROR(context);
   while (true) {
     transaction.generation = context->generation;
+    PROOFLEDGER_RETURN_IF_ERROR(collect_approvals(transaction, approval_source));
     PROOFLEDGER_RETURN_IF_ERROR(sign_cosignatures(transaction, chain_id, key.get_public_key(), cosigner_key_seeds));
     sign_transaction_randomized(transaction, chain_id, key);
     if (on_signed) on_signed(transaction);
@@ -132,7 +134,8 @@ Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& k
         set_attempt_id(transaction, *request.attempt_id, request.nonce ? NonceOrigin::caller : NonceOrigin::client);
         if (request.expiry_time_ms == 0) transaction.expiry_time_ms = choose_expiry_time_ms(*context, request.validity);
       }
-      return sign_and_submit(client, key, transaction, request.on_signed, request.cosigner_key_seeds);
+      return sign_and_submit(client, key, transaction, request.on_signed, request.cosigner_key_seeds,
+                             request.approval_source);
     });
   };
   if (request.nonce) return send(*request.nonce).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));

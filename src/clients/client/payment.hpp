@@ -40,12 +40,15 @@ struct OperationRequest {
   SignedHandler on_signed;
   /// New without `nonce`, and otherwise that of the payment to retry. With it, `validity` sets an expiry time.
   std::optional<AttemptId> attempt_id;
+  /// For wallets with signers.
+  ApprovalSource approval_source;
 };
 
 /// Signs `transaction` in format 2 with a randomized signature, submits it, and waits for its result, in which it sets
 /// is_repeat. It signs again if the generation has changed.
 Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
-                                         const SignedHandler& on_signed = {}, const KeySeeds& cosigner_key_seeds = {});
+                                         const SignedHandler& on_signed = {}, const KeySeeds& cosigner_key_seeds = {},
+                                         const ApprovalSource& approval_source = {});
 
 /// Calls `send` with unused nonces of `sender`, until the result is not a conflict.
 Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender,

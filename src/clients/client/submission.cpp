@@ -22,7 +22,10 @@ Error describe_missing_receipt(const SubmissionResult& result) {
                                                 transaction.payment->attempt, transaction.sender)
                                   : fmt::format("nonce {} of wallet {}", transaction.nonce, transaction.sender);
   if (result.status == SubmissionStatus::rejected) {
-    return {ErrorCode::from_name(get_refusal_name(*result.refusal)), fmt::format("the producers refused {}", subject)};
+    const bool is_wrong_key = result.refusal == RefusalReason::wrong_key;
+    return {ErrorCode::from_name(get_refusal_name(*result.refusal)),
+            fmt::format("the producers refused {}{}", subject,
+                        is_wrong_key ? ": the key is not the wallet's, or its signers must approve" : "")};
   }
   if (result.status == SubmissionStatus::before_checkpoint) {
     return {"before_checkpoint",

@@ -212,8 +212,9 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   link.batch.push_back(&entry);
   link.congestion.record_submission();
   if (link.throttle_credit < throttle_credit_max && !throttles_.is_throttled(sender)) ++link.throttle_credit;
-  const Operation& operation = entry.submission.transaction.operation;
-  link.batch_weight += is_governance_change(operation) ? submit_transaction_count_max : get_weight(operation);
+  const Transaction& transaction = entry.submission.transaction;
+  link.batch_weight +=
+      is_governance_change(transaction.operation) ? submit_transaction_count_max : get_weight(transaction);
   if (link.batch_weight >= submit_transaction_count_max) send_batch(*index);
   if (!has_capacity(sender, *index, now) || link.awaits_probe()) std::erase(available, *index);
 }

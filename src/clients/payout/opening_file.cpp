@@ -60,14 +60,17 @@ void report_duplicates(std::span<const OpeningRow> rows, RowErrors& errors) {
 }
 
 /// Runs on any thread.
-ChunkOutcome open_chunk(const Payer& registrar, std::span<OpeningRow> rows, bool retries_failed_rows) {
+ChunkOutcome open_chunk(const Payer& registrar, std::span<OpeningRow> rows,
+                        const std::optional<RecoveryPolicy>& recovery, bool retries_failed_rows) {
   std::vector<OpeningRow*> open_rows;
   std::vector<KeyedPayment> openings;
   for (OpeningRow& row : rows) {
     if (row.height != 0) continue;
     open_rows.push_back(&row);
     openings.push_back({.id = row.id,
-                        .operation = OpenAccount{row.owner_key, row.currency},
+                        .operation = recovery
+                                         ? Operation(OpenRecoverableAccount{row.owner_key, row.currency, *recovery})
+                                         : OpenAccount{row.owner_key, row.currency},
                         .retries_failed = retries_failed_rows,
                         .key = row.key});
   }
@@ -124,10 +127,10 @@ Result<std::vector<OpeningRow>> read_opening_file(const OpeningFileOptions& opti
   return rows;
 }
 
-Status open_wallets(const Payer& registrar, std::span<OpeningRow> rows, bool retries_failed_rows,
-                    const std::function<void(uint32_t)>& on_progress) {
+Status open_wallets(const Payer& registrar, std::span<OpeningRow> rows, const std::optional<RecoveryPolicy>& recovery,
+                    bool retries_failed_rows, const std::function<void(uint32_t)>& on_progress) {
   const auto send_chunk = [&](size_t index) {
-    return open_chunk(registrar, get_chunk(rows, index * chunk_row_count), retries_failed_rows);
+    return open_chunk(registrar, get_chunk(rows, index * chunk_row_count), recovery, retries_failed_rows);
   };
   Status status = send_chunks((rows.size() + chunk_row_count - 1) / chunk_row_count, send_chunk, on_progress);
   // A restore of the cluster may have lost the block of any receipt, and its addresses.

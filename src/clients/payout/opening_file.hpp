@@ -32,9 +32,10 @@ struct OpeningRow {
 /// Reads errors.get_path(), and succeeds only if no row is invalid.
 Result<std::vector<OpeningRow>> read_opening_file(const OpeningFileOptions& options, RowErrors& errors);
 
-/// Sets each row's result. A row that an earlier run has opened gets that wallet. Fails if a row is left unknown.
-Status open_wallets(const Payer& registrar, std::span<OpeningRow> rows, bool retries_failed_rows,
-                    const std::function<void(uint32_t)>& on_progress);
+/// Sets each row's result. Every wallet gets `recovery`, if it is set. A row that an earlier run has opened gets that
+/// wallet. Fails if a row is left unknown.
+Status open_wallets(const Payer& registrar, std::span<OpeningRow> rows, const std::optional<RecoveryPolicy>& recovery,
+                    bool retries_failed_rows, const std::function<void(uint32_t)>& on_progress);
 
 Status write_opening_results(const std::filesystem::path& path, std::span<const OpeningRow> rows);
 

@@ -3,6 +3,7 @@
 #include "api/batch_json.hpp"
 #include "api/json.hpp"
 #include "chain/json_codec.hpp"
+#include "ledger/authority.hpp"
 #include "ledger/effects.hpp"
 
 namespace proofledger {
@@ -37,6 +38,7 @@ void change_signer(Transaction& transaction, AccountId account_id, const std::fu
   const Cosignature previous = *signer;
   change(*signer);
   if (*signer == previous) return;
+  if (signer->payment != previous.payment) set_approvals(transaction, {});
   for (Cosignature& entry : signers) {
     // In format 1, only the sender's signature covers the others' keys.
     if (transaction.format == TransactionFormat::version_2 || entry.account_id == account_id ||
@@ -47,7 +49,42 @@ void change_signer(Transaction& transaction, AccountId account_id, const std::fu
   store_signers(transaction, signers);
 }
 
+/// Adds those of `approvals` that `transaction` lacks, and then removes the signatures.
+Status merge_approvals(Transaction& transaction, std::span<const Approval> approvals) {
+  const size_t previous_count = get_approvals(transaction).size();
+  for (const Approval& approval : approvals) {
+    if (std::ranges::count(get_approvals(transaction), get_approver(approval), get_approver) == 0)
+      add_approval(transaction, approval);
+  }
+  const size_t count = get_approvals(transaction).size();
+  if (count == previous_count) return {};
+  std::vector<Cosignature> signers = list_signers(transaction);
+  for (Cosignature& signer : signers) signer.signature = {};
+  store_signers(transaction, signers);
+  if (count <= approval_count_max) return {};
+  return make_error("operation_too_large", "the draft has {} approvals, expected at most {}", count,
+                    approval_count_max);
+}
+
+Status verify_approvals(const TransactionDraft& draft) {
+  const Transaction& transaction = draft.transaction;
+  if (!has_valid_approvals(transaction))
+    return make_error("signature_invalid", "approvals does not ascend, has another wallet or expires too early");
+  for (const auto& [account_id, expiry_time_ms, public_key, signature] : get_approvals(transaction)) {
+    const Hash message = compute_approval_message(transaction, draft.chain_id, account_id, expiry_time_ms);
+    if (!verify_signature(public_key, message.bytes, signature))
+      return make_error("signature_invalid", "the transaction was changed after an approval for wallet {}", account_id);
+  }
+  return {};
+}
+
+Status check_party(const TransactionDraft& draft, AccountId account_id) {
+  if (account_id == draft.transaction.sender || draft.find_cosignature(account_id) != nullptr) return {};
+  return make_error("not_a_signer", "wallet {} is neither the sender nor a cosigner of the transaction", account_id);
+}
+
 Status verify_draft(const TransactionDraft& draft) {
+  PROOFLEDGER_RETURN_IF_ERROR(verify_approvals(draft));
   const Transaction& transaction = draft.transaction;
   const std::span<const Cosignature> cosignatures = get_cosignatures(transaction.operation);
   if (std::ranges::adjacent_find(cosignatures, std::greater_equal(), &Cosignature::account_id) != cosignatures.end() ||
@@ -77,6 +114,7 @@ Hash TransactionDraft::compute_digest() const {
   for (Cosignature& signer : signers) signer = {.account_id = signer.account_id};
   Transaction terms = transaction;
   store_signers(terms, signers);
+  set_approvals(terms, {});
   return compute_cosigned_digest(terms, chain_id);
 }
 
@@ -121,8 +159,7 @@ void TransactionDraft::set_cosigner_payment(AccountId account_id, const std::opt
 
 Status TransactionDraft::add_signature(AccountId account_id, const SigningKey& key) {
   const bool is_sender = account_id == transaction.sender;
-  if (!is_sender && find_cosignature(account_id) == nullptr)
-    return make_error("not_a_signer", "wallet {} is neither the sender nor a cosigner of the transaction", account_id);
+  PROOFLEDGER_RETURN_IF_ERROR(check_party(*this, account_id));
   if (const std::vector<AccountId> missing = list_missing_signers();
       transaction.format == TransactionFormat::version_1 && is_sender && !missing.empty() &&
       missing.front() != account_id) {
@@ -135,9 +172,19 @@ Status TransactionDraft::add_signature(AccountId account_id, const SigningKey& k
   return {};
 }
 
-Status TransactionDraft::merge_signatures(const TransactionDraft& other) {
+Status TransactionDraft::add_approval(AccountId account_id, const SigningKey& key) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_party(*this, account_id));
+  if (transaction.format == TransactionFormat::version_1)
+    return make_error("format_invalid", "an earlier version wrote this draft, which takes no approval; draft it again");
+  const Approval approval = make_approval(transaction, chain_id, account_id, key);
+  return merge_approvals(transaction, {&approval, 1});
+}
+
+Status TransactionDraft::merge_signatures(TransactionDraft other) {
   if (other.compute_digest() != compute_digest())
     return make_error("draft_mismatch", "the transaction differs from that of the first file");
+  PROOFLEDGER_RETURN_IF_ERROR(merge_approvals(transaction, get_approvals(other.transaction)));
+  PROOFLEDGER_RETURN_IF_ERROR(merge_approvals(other.transaction, get_approvals(transaction)));
   std::vector<Cosignature> signers = list_signers(transaction);
   const std::vector<Cosignature> other_signers = list_signers(other.transaction);
   const bool is_format_2 = transaction.format == TransactionFormat::version_2;

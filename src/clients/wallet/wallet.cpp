@@ -128,7 +128,12 @@ Result<NonceSet> Wallet::prove_unused_nonces(NonceRange bounds) {
 }
 
 Status Wallet::check_key(const Account& account) const {
-  if (!key_ || key_->get_public_key() == account.key) return {};
+  if (!key_ || account.accepts_key(key_->get_public_key())) return {};
+  if (find_signers(account.controls) != nullptr) {
+    return make_error("wrong_key",
+                      "the signing key {} is neither a signer nor the hot key of wallet {}; see --key-file",
+                      format_hex(key_->get_public_key()), account_id_);
+  }
   return make_error("wrong_key", "wallet {} has the public key {}, but the signing key has {}; see --key-file",
                     account_id_, format_hex(account.key), format_hex(key_->get_public_key()));
 }

@@ -45,7 +45,7 @@ class Wallet {
   Result<NonceSet> prove_used_nonces(NonceRange bounds);
   Result<NonceSet> prove_unused_nonces(NonceRange bounds);
   void observe_final_height(Height height) { observed_height_ = std::max(observed_height_, height); }
-  /// Fails with "wrong_key" unless the wallet's key is that of `account`.
+  /// Fails with "wrong_key" unless `account` accepts the wallet's key.
   Status check_key(const Account& account) const;
 
   /// Accepts no answer without a receipt if a proof shows that `nonce` is used.

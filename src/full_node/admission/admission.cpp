@@ -197,6 +197,7 @@ uint64_t Admission::get_usage_key(const Transaction& transaction) const {
       [&](const OneOf<OpenAccount, RotateKey, CancelNonces, SaltAccounts> auto&) {
         return executor.get_executed_balance(transaction.sender) > 0;
       },
+      [&](const ControlKind auto&) { return executor.get_executed_balance(transaction.sender) > 0; },
       [](const OneOf<ChangeMembership, ChangeRegistry, StartGeneration> auto&) { return true; },
       [&](const IdMaintenance auto&) { return executor.get_executed_balance(transaction.sender) > 0; });
   return is_paying ? transaction.sender : failing_usage_key;
@@ -374,9 +375,8 @@ void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candida
     if (!is_confirmed) return sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
     enqueue_transactions(client, {{candidate.transaction}, candidate.reports_pending}, is_confirmed);
   };
-  const size_t cost = is_governance_change(candidate.transaction.operation)
-                          ? unconfirmed_change_cost
-                          : get_weight(candidate.transaction.operation);
+  const size_t cost = is_governance_change(candidate.transaction.operation) ? unconfirmed_change_cost
+                                                                            : get_weight(candidate.transaction);
   if (!confirmations_.push_request(client, cost, check_again)) {
     sessions_.send_refusal(client, submitted, RefusalReason::overloaded);
   }

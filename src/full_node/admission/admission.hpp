@@ -33,7 +33,7 @@ class Admission {
     TimePoint arrival_time;
 
     SubmittedTransaction get_submitted() const { return {get_transaction_key(transaction), hash}; }
-    size_t get_weight() const { return proofledger::get_weight(transaction.operation); }
+    size_t get_weight() const { return proofledger::get_weight(transaction); }
   };
   struct AcceptedBatch {
     TimePoint time;

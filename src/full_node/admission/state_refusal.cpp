@@ -1,5 +1,6 @@
 #include "admission/state_refusal.hpp"
 
+#include "ledger/authority.hpp"
 #include "ledger/effects.hpp"
 #include "sessions/responses.hpp"
 
@@ -13,7 +14,7 @@ bool is_mode_final(const Executor& executor, AccountId account_id) {
 bool is_caused_by_tail(const Executor& executor, const Transaction& transaction, SkipReason reason) {
   if (reason == SkipReason::wrong_key) {
     const std::optional<PublicKey> key = executor.find_finalized_key(transaction.sender);
-    return !key || *key == transaction.public_key;
+    return !key || is_sender_authorized(transaction, *key, executor.get_finalized_controls(transaction.sender));
   }
   if (reason == SkipReason::wrong_generation) {
     return transaction.generation >= executor.get_finalized_registry().get_generation() &&

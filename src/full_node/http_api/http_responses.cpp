@@ -33,11 +33,12 @@ const char* get_refusal_detail(RefusalReason reason) {
       "the producer has no capacity for the transaction",
       "the producer is catching up, cannot confirm that its state is current, or cannot read the receipt",
       "the account has too many gaps among its used nonces",
-      "the signature or a cosignature does not verify under its public_key for this chain id",
+      "the signature, a cosignature or an approval does not verify under its public_key for this chain id",
       "the sender account does not exist",
-      "public_key is not the key of the sender account",
+      "public_key is not the key of the sender account, or its signers have not approved the transaction",
       "expiry_height is at or below the finalized height, or expiry_time_ms is before the last final block",
-      "amount, currency, nonce, id, legs, cosignatures, a change or a new key is invalid, or a cancelled nonce or an "
+      "amount, currency, nonce, id, legs, cosignatures, approvals, a policy, a change or a new key is invalid, or a "
+      "cancelled nonce or an "
       "imported id is used",
       "the producer requires a valid API token",
       "the token may not submit for the sender account",
@@ -149,7 +150,7 @@ json::object make_entry_object(const OutcomeEntry& entry) {
     object["nonce"] = std::to_string(entry.record.first_nonce);
   }
   if (!entry.currencies.empty()) object["postings"] = make_postings_array(entry);
-  if (entry.record.outcome == Outcome::applied && std::holds_alternative<OpenAccount>(entry.operation)) {
+  if (entry.record.outcome == Outcome::applied && find_opening(entry.operation)) {
     object["opened_account"] = entry.record.opened_account;
   }
   if (entry.time_range) {

@@ -78,7 +78,7 @@ void RequestGate::filter_transactions(NodeId client, std::vector<Transaction>& t
   const TimePoint now = scheduler_.get_time();
   size_t count = 0;
   while (count < transactions.size() && bucket.take_up_to(1, *grant.submissions_per_second, now) == 1) {
-    bucket.charge_units(get_weight(transactions[count++].operation) - 1);
+    bucket.charge_units(get_weight(transactions[count++]) - 1);
   }
   sessions_.send_refusals(client, std::span(transactions).subspan(count), RefusalReason::quota_exceeded);
   transactions.resize(count);

@@ -13,7 +13,7 @@ void LaneProgress::record_executed(const OrderedBlock& block, TimePoint now) {
   for (const OrderedBlock::BatchEntry& batch : block.batches) {
     if (batch.position.producer_index == lane_index_) {
       for (const Transaction& transaction : remaining.first(batch.transaction_count))
-        totals.lane_count += get_weight(transaction.operation);
+        totals.lane_count += get_weight(transaction);
     }
     remaining = remaining.subspan(batch.transaction_count);
   }

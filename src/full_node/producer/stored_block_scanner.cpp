@@ -19,7 +19,7 @@ std::optional<StoredBlock> describe_provable_block(const Block& block, uint32_t 
                      .timestamp_ms = descriptor.timestamp_ms,
                      .transaction_count = descriptor.transaction_count};
   for (const Transaction& transaction : block.transactions) {
-    if (find_kind<OpenAccount>(transaction.operation) != nullptr) ++stored.added_account_count;
+    if (find_opening(transaction.operation)) ++stored.added_account_count;
     stored.first_new_target = std::min(stored.first_new_target, find_first_target(transaction, account_count));
   }
   if (const StartGeneration* operation = find_generation_operation(descriptor, block.transactions))

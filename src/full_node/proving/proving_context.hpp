@@ -42,7 +42,7 @@ struct ProvingContext {
     const std::vector<Transaction>& transactions = get_block(height).transactions;
     ProofRange prefix{range.begin, range.begin};
     for (uint64_t sum = 0; prefix.end < range.end && sum < weight; ++prefix.end)
-      sum += get_weight(transactions[prefix.end].operation);
+      sum += get_weight(transactions[prefix.end]);
     return prefix;
   }
 

@@ -113,7 +113,7 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
     } else if (page.is_full(range)) {
       page.next_position = position;
     } else {
-      if (is_governance_change(transaction.operation) || get_weight(transaction.operation) > 1) {
+      if (is_governance_change(transaction.operation) || get_weight(transaction) > 1) {
         page.large_transaction_size += encode(transaction).size();
       }
       page.entries.push_back({.entry = make_outcome_entry((*block)->get_header(), *range.times, **block, index),

@@ -37,7 +37,7 @@ enum class Outcome : uint8_t {
   reservation_captured,
   reservation_voided,
   reservation_expired,
-  // Reserved for key recovery and hot keys. No rule has them yet.
+  // Of key recovery and hot keys.
   not_recovery_account,
   recovery_not_requested,
   recovery_delay_pending,

@@ -40,6 +40,19 @@ BOOST_DESCRIBE_STRUCT(Reservation, (), (id, payer, recipient, resolver, amount, 
 BOOST_DESCRIBE_STRUCT(CaptureReservation, (), (reservation, amount, legs, cosignatures))
 BOOST_DESCRIBE_STRUCT(VoidReservation, (), (reservation))
 BOOST_DESCRIBE_STRUCT(ExpireReservation, (), (reservation))
+BOOST_DESCRIBE_STRUCT(RecoveryPolicy, (), (recovery_account, delay_ms, delay_block_count))
+BOOST_DESCRIBE_STRUCT(RecoveryRequest, (), (new_key, generation, due_time_ms, due_height))
+BOOST_DESCRIBE_STRUCT(RecoveryState, (), (policy, request))
+BOOST_DESCRIBE_STRUCT(SignerPolicy, (), (keys, threshold, hot_key_limit, hot_key_period_ms))
+BOOST_DESCRIBE_STRUCT(SignerState, (), (policy, period_start_ms, spent_amount))
+BOOST_DESCRIBE_STRUCT(AccountControls, (), (signers, recovery))
+BOOST_DESCRIBE_STRUCT(SetRecovery, (), (policy))
+BOOST_DESCRIBE_STRUCT(RequestRecovery, (), (account_id, new_key))
+BOOST_DESCRIBE_STRUCT(CancelRecovery, (), (account_id))
+BOOST_DESCRIBE_STRUCT(CompleteRecovery, (), (account_id, new_key))
+BOOST_DESCRIBE_STRUCT(SetSigners, (), (policy, new_key))
+BOOST_DESCRIBE_STRUCT(OpenRecoverableAccount, (), (owner_key, currency, policy))
+BOOST_DESCRIBE_STRUCT(Approval, (), (account_id, expiry_time_ms, public_key, signature))
 
 // Format 1 lacks these fields.
 template <>
@@ -127,10 +140,11 @@ struct AccountJson {
   std::optional<AccountSections> sections;
   std::optional<uint64_t> entry_count;
   std::optional<ReservationSet> reservations;
+  std::optional<AccountControls> controls;
 };
 BOOST_DESCRIBE_STRUCT(AccountJson, (),
                       (key, balance, currency, is_registrar, next_nonce, used_nonces, salt, omitted_nonces, nonce_tree,
-                       is_frozen, mode, sections, entry_count, reservations))
+                       is_frozen, mode, sections, entry_count, reservations, controls))
 
 template <>
 struct JsonCodec<Account> {
@@ -144,7 +158,8 @@ struct JsonCodec<Account> {
         account.key, account.balance, account.currency, account.is_registrar, account.next_nonce, account.used_nonces,
         omit_if_unset(account.salt), omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
         omit_if_unset(account.is_frozen), omit_if_unset(account.mode), omit_if_unset(account.sections),
-        omit_if_unset(account.entry_count), omit_if_unset(account.reservations)});
+        omit_if_unset(account.entry_count), omit_if_unset(account.reservations),
+        account.controls ? std::optional(*account.controls) : std::nullopt});
   }
 
   static Status read(const json::value& value, const std::string& path, Account& account) {
@@ -162,7 +177,8 @@ struct JsonCodec<Account> {
                  fields.mode.value_or(AccountMode::legacy),
                  fields.sections.value_or(AccountSections()),
                  fields.entry_count.value_or(0),
-                 fields.reservations.value_or(ReservationSet())};
+                 fields.reservations.value_or(ReservationSet()),
+                 fields.controls ? OptionalControls(*fields.controls) : OptionalControls()};
     });
   }
 };
@@ -282,10 +298,11 @@ struct TransactionJson {
   Operation operation;
   PublicKey public_key;
   Signature signature;
+  std::optional<std::vector<Approval>> approvals;
 };
 BOOST_DESCRIBE_STRUCT(TransactionJson, (),
                       (format, sender, generation, nonce, payment, expiry_height, expiry_time_ms, operation, public_key,
-                       signature))
+                       signature, approvals))
 
 template <>
 struct JsonCodec<Transaction> {
@@ -301,6 +318,7 @@ struct JsonCodec<Transaction> {
       fields.format = 2;
       fields.generation = transaction.generation;
       fields.expiry_time_ms = transaction.expiry_time_ms;
+      if (transaction.approvals) fields.approvals = *transaction.approvals;
     }
     return write_json(fields);
   }
@@ -319,6 +337,7 @@ struct JsonCodec<Transaction> {
                    .payment = fields->payment,
                    .generation = fields->generation.value_or(0),
                    .expiry_time_ms = fields->expiry_time_ms.value_or(0)};
+    if (fields->approvals) set_approvals(transaction, std::move(*fields->approvals));
     if (const Status status = check_operation_format(transaction.operation, transaction.format); !status) {
       return make_error("json_invalid", "{}.operation: {}", path, status.error().message);
     }
@@ -327,6 +346,10 @@ struct JsonCodec<Transaction> {
 
  private:
   static Status check_optional_fields(const TransactionJson& fields, const std::string& path) {
+    if (fields.approvals && (!fields.format || fields.approvals->size() > approval_count_max)) {
+      return make_error("json_invalid", "{}.approvals needs format 2, and has at most {} entries", path,
+                        approval_count_max);
+    }
     if (!fields.format) {
       if (fields.generation || fields.payment || fields.expiry_time_ms) {
         return make_error("json_invalid", "{}.format must be 2 for a generation, payment or expiry_time_ms", path);

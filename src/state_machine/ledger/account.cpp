@@ -1,6 +1,7 @@
 #include "ledger/account.hpp"
 
 #include "crypto/merkle.hpp"
+#include "ledger/authority.hpp"
 #include "ledger/nonce_list.hpp"
 #include "ledger/state_hash.hpp"
 
@@ -15,8 +16,14 @@ constexpr uint8_t frozen_flag = 8;
 constexpr uint8_t mode_unit = 16;
 constexpr uint8_t sections_flag = 64;
 constexpr uint8_t entry_count_flag = 128;
-/// Is added to the encoded entry_count, because the byte of flags is full.
+/// These two are added to the encoded entry_count, because the byte of flags is full.
 constexpr uint64_t reservations_flag = uint64_t{1} << 63;
+constexpr uint64_t controls_flag = uint64_t{1} << 62;
+
+uint64_t get_flagged_entry_count(const Account& account) {
+  return account.entry_count | (account.reservations.is_empty() ? 0 : reservations_flag) |
+         (account.controls ? controls_flag : 0);
+}
 
 uint8_t get_flags(const Account& account) {
   const bool has_tree_fields = !account.omitted_nonces.empty() || !account.nonce_tree.empty();
@@ -24,12 +31,13 @@ uint8_t get_flags(const Account& account) {
                               (has_tree_fields ? nonce_tree_flag : 0) | (account.is_frozen ? frozen_flag : 0) |
                               (static_cast<uint8_t>(account.mode) * mode_unit) |
                               (account.sections.empty() ? 0 : sections_flag) |
-                              (account.entry_count != 0 || !account.reservations.is_empty() ? entry_count_flag : 0));
+                              (get_flagged_entry_count(account) != 0 ? entry_count_flag : 0));
 }
 
-/// A hash in place of entry_count or reservations would hide them from a client and from the rules.
+/// A hash in place of entry_count, reservations or controls would hide them from a client and from the rules.
 Status validate_listed_sections(const Account& account) {
-  for (const uint8_t type : {reservation_section_type, entry_count_section_type}) {
+  for (const uint8_t type :
+       {reservation_section_type, signer_section_type, recovery_section_type, entry_count_section_type}) {
     if (find_section(account.sections, type)) {
       return make_error("account_invalid", "sections has type {}, which only the account's fields give", type);
     }
@@ -38,6 +46,7 @@ Status validate_listed_sections(const Account& account) {
     return make_error("account_invalid", "the reserved amount {} exceeds the balance {}",
                       account.reservations.get_amount(), account.balance);
   }
+  if (account.controls) PROOFLEDGER_RETURN_IF_ERROR(validate_controls(*account.controls));
   return validate_sections(account.sections);
 }
 
@@ -80,6 +89,10 @@ const char* get_account_mode_name(AccountMode mode) {
   return names.at(static_cast<size_t>(mode));
 }
 
+bool Account::accepts_key(const PublicKey& signing_key) const {
+  return proofledger::accepts_key(signing_key, key, controls);
+}
+
 bool Account::is_nonce_used(Nonce nonce) const {
   return is_any_nonce_used(next_nonce, used_nonces, {nonce, nonce});
 }
@@ -102,8 +115,9 @@ void Account::encode_to(Writer& writer) const {
     writer.write(nonce_tree);
   }
   if ((flags & sections_flag) != 0) writer.write(sections);
-  if ((flags & entry_count_flag) != 0) writer.write(entry_count | (reservations.is_empty() ? 0 : reservations_flag));
+  if ((flags & entry_count_flag) != 0) writer.write(get_flagged_entry_count(*this));
   if (!reservations.is_empty()) writer.write(reservations);
+  if (controls) writer.write(*controls);
 }
 
 void Account::decode_from(Reader& reader) {
@@ -125,7 +139,8 @@ void Account::decode_from(Reader& reader) {
   if ((flags & sections_flag) != 0) reader.read(sections);
   if ((flags & entry_count_flag) != 0) reader.read(entry_count);
   if ((entry_count & reservations_flag) != 0) reader.read(reservations);
-  entry_count &= ~reservations_flag;
+  if ((entry_count & controls_flag) != 0) controls = OptionalControls(reader.read<AccountControls>());
+  entry_count &= ~(reservations_flag | controls_flag);
   if (flags != get_flags(*this)) reader.fail("the flags of an account do not match its fields");
 }
 

@@ -60,22 +60,27 @@ struct Account {
   Bytes nonce_tree;
   bool is_frozen = false;
   AccountMode mode = AccountMode::legacy;
-  /// Without those of entry_count and reservations. Only proofs and witnesses carry them.
+  /// Without those of the next three fields. Only proofs and witnesses carry them.
   AccountSections sections;
   /// The number of entries in the account's statement, from its first enable_entry_count on. 0 before that.
   uint64_t entry_count = 0;
   /// Those that the account has made. `balance` includes their amounts.
   ReservationSet reservations;
+  OptionalControls controls;
 
-  AccountSections list_all_sections() const { return add_salted_sections(sections, entry_count, reservations, salt); }
+  AccountSections list_all_sections() const {
+    return add_salted_sections(sections, entry_count, reservations, controls, salt);
+  }
   Amount get_available_balance() const { return balance - reservations.get_amount(); }
+  /// Returns true if `signing_key` can sign for the account: as its key, as its hot key or as one of its signers.
+  bool accepts_key(const PublicKey& signing_key) const;
 
   // Exactly one of these holds.
   bool is_nonce_used(Nonce nonce) const;
   bool is_nonce_omitted(Nonce nonce) const;
   bool is_nonce_unused(Nonce nonce) const { return !is_nonce_used(nonce) && !is_nonce_omitted(nonce); }
 
-  /// The last eight fields take no bytes if they are unset, which gives the encoding of version 1.
+  /// The last nine fields take no bytes if they are unset, which gives the encoding of version 1.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
   bool operator==(const Account&) const = default;

@@ -20,8 +20,10 @@ struct alignas(32) AccountRecord {
   uint32_t has_nonce_set : 1 = 0;
   /// Belongs to ReservationTable.
   uint32_t has_reservations : 1 = 0;
+  /// Belongs to ControlTable.
+  uint32_t has_controls : 1 = 0;
   /// Belongs to VersionLog.
-  uint32_t store_value : 30 = 0;
+  uint32_t store_value : 29 = 0;
   uint64_t salt = 0;
 
   AccountMode get_mode() const { return static_cast<AccountMode>(mode_bits); }

@@ -28,9 +28,17 @@ void set_section(AccountSections& sections, uint8_t type, const std::optional<Ha
 }
 
 AccountSections add_salted_sections(AccountSections sections, uint64_t entry_count, const ReservationSet& reservations,
-                                    uint64_t salt) {
+                                    const OptionalControls& controls, uint64_t salt) {
   static constexpr HashDomain reservations_domain("proofledger reservations");
   static constexpr HashDomain count_domain("proofledger entry count");
+  static constexpr HashDomain signers_domain("proofledger signers");
+  static constexpr HashDomain recovery_domain("proofledger key recovery");
+  if (const SignerState* signers = find_signers(controls)) {
+    set_section(sections, signer_section_type, hash_values(signers_domain, salt, *signers));
+  }
+  if (const RecoveryState* recovery = find_recovery(controls)) {
+    set_section(sections, recovery_section_type, hash_values(recovery_domain, salt, *recovery));
+  }
   if (entry_count != 0) set_section(sections, entry_count_section_type, hash_values(count_domain, salt, entry_count));
   if (!reservations.is_empty()) {
     set_section(sections, reservation_section_type,

@@ -4,14 +4,16 @@
 
 #include <optional>
 
+#include "ledger/account_controls.hpp"
 #include "ledger/reservation_set.hpp"
 
 namespace proofledger {
 
 /// The root of the account's id trie.
 inline constexpr uint8_t id_section_type = 0;
-/// Types 2 and 3 are reserved, for signers and for key recovery.
 inline constexpr uint8_t reservation_section_type = 1;
+inline constexpr uint8_t signer_section_type = 2;
+inline constexpr uint8_t recovery_section_type = 3;
 inline constexpr uint8_t entry_count_section_type = 4;
 
 struct AccountSection {
@@ -35,10 +37,10 @@ inline AccountSections make_sections(const std::optional<Hash>& id_root) {
   return id_root ? AccountSections{{id_section_type, *id_root}} : AccountSections();
 }
 
-/// Returns `sections` with that of `entry_count`, unless it is 0, and that of `reservations`, unless it is empty.
-/// `salt` is the account's.
+/// Returns `sections` with those of `entry_count`, `reservations` and `controls`, unless they are 0 or empty. `salt` is
+/// the account's.
 AccountSections add_salted_sections(AccountSections sections, uint64_t entry_count, const ReservationSet& reservations,
-                                    uint64_t salt);
+                                    const OptionalControls& controls, uint64_t salt);
 
 /// `sections` must not be empty.
 Hash hash_sections(const AccountSections& sections);

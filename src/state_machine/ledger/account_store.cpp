@@ -35,9 +35,10 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
     entry_counts_.load_count(get_account_count(), account.entry_count);
     records_.push_back(nonce_table_.create_record(account));
     keys_.append_key(account.key);
-    if (account.reservations.is_empty()) continue;
+    if (account.reservations.is_empty() && !account.controls) continue;
     const AccountId account_id = get_account_count() - 1;
     reservations_.load_set(account_id, account.reservations, records_[account_id]);
+    controls_.load_controls(account_id, account.controls, records_[account_id]);
   }
   versions_.reserve_versions(std::min(records_.size() / 32, initial_version_count_max));
 }
@@ -48,6 +49,7 @@ StateReader AccountStore::make_reader() const {
           nonce_table_,
           registry_,
           reservations_,
+          controls_,
           [this](AccountId account_id, const PaymentAttempt& payment) { return ids_.get_state(account_id, payment); }};
 }
 
@@ -57,7 +59,8 @@ auto AccountStore::make_writer() {
                      registry_,
                      ids_,
                      entry_counts_,
-                     reservations_};
+                     reservations_,
+                     controls_};
 }
 
 std::optional<SkipReason> AccountStore::find_skip_reason(const Transaction& transaction,
@@ -126,8 +129,11 @@ void AccountStore::revert(ExecutedSpan executed) {
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome == nullptr) continue;
     const Transaction& transaction = executed.transactions[index];
-    if (opens_account(transaction, *outcome)) remove_accounts(1);
-    if (find_rotated_key(transaction, *outcome) != nullptr) keys_.revert_rotation();
+    if (opens_account(transaction, *outcome)) {
+      controls_.revert_opening(records_[records_.size() - 1]);
+      remove_accounts(1);
+    }
+    if (find_rotated_key(transaction, *outcome)) keys_.revert_rotation();
     revert_outcome(transaction, *outcome, executed.descriptor, make_writer());
     ++outcome_count;
   }
@@ -152,12 +158,14 @@ void AccountStore::remove_accounts(uint32_t count) {
   }
   versions_.record_transaction(transaction.sender, get_nonce_range(transaction));
   apply_outcome(transaction, outcome, descriptor, make_writer());
-  if (const PublicKey* key = find_rotated_key(transaction, outcome)) {
-    keys_.rotate_key(transaction.sender, *key, descriptor.height);
+  if (const auto rotation = find_rotated_key(transaction, outcome)) {
+    keys_.rotate_key(rotation->account_id, rotation->new_key, descriptor.height);
   }
   if (opens_account(transaction, outcome)) {
     keys_.append_key(get_opened_key(transaction));
-    records_.push_back(make_opened_record(transaction, descriptor, get_account_count()));
+    const AccountId account_id = get_account_count();
+    records_.push_back(make_opened_record(transaction, descriptor, account_id));
+    controls_.apply_opening(transaction, descriptor.height, account_id, records_[account_id]);
   }
 }
 

@@ -67,6 +67,7 @@ class AccountStore {
     ids_.finalize(height);
     entry_counts_.finalize(height);
     reservations_.finalize(height);
+    controls_.finalize(height);
   }
 
   uint32_t get_account_count() const { return static_cast<uint32_t>(records_.size()); }
@@ -98,6 +99,14 @@ class AccountStore {
   const ReservationSet& get_finalized_reservation_set(AccountId account_id) const {
     return reservations_.get_finalized_set(account_id, get_finalized_record(account_id));
   }
+  const OptionalControls& get_controls(AccountId account_id) const {
+    return controls_.get_controls(account_id, get_record(account_id));
+  }
+  const OptionalControls& get_finalized_controls(AccountId account_id) const {
+    return controls_.get_finalized_controls(account_id, get_finalized_record(account_id));
+  }
+  /// See ControlTable::set_listener().
+  void set_control_listener(std::function<void(AccountId)> listener) { controls_.set_listener(std::move(listener)); }
   const Registry& get_registry() const { return registry_; }
   const Registry& get_finalized_registry() const {
     const VersionLog::GlobalState* state = versions_.find_finalized_state();
@@ -126,6 +135,7 @@ class AccountStore {
   AccountIds ids_;
   EntryCounts entry_counts_;
   ReservationTable reservations_;
+  ControlTable controls_;
   Registry registry_;
   VersionLog versions_{records_, nonce_table_};
 };

@@ -22,6 +22,7 @@ struct StateWriter {
   Ids& ids;
   EntryCounts& entry_counts;
   ReservationTable& reservations;
+  ControlTable& controls;
 };
 
 namespace application_detail {
@@ -76,7 +77,8 @@ void change_attributes(const Transaction& transaction, const BlockDescriptor& de
     AccountRecord& record = *state.find_record(account_id);
     switch (attribute) {
       case Attribute::key:
-        // It is not in the record.
+      case Attribute::controls:
+        // They are not in the record.
         return;
       case Attribute::salt:
         record.salt ^= derive_salt(transaction, descriptor, account_id);
@@ -94,10 +96,18 @@ void change_attributes(const Transaction& transaction, const BlockDescriptor& de
   });
 }
 
+/// Spares a transfer the call of the ControlTable.
+template <typename Finder, typename Ids>
+bool may_change_controls(const Transaction& transaction, const StateWriter<Finder, Ids>& state) {
+  return !std::holds_alternative<Transfer>(transaction.operation) ||
+         state.find_record(transaction.sender)->has_controls;
+}
+
 }  // namespace application_detail
 
 /// Applies the `outcome` that evaluate_transaction() returned, in the block of `descriptor`. If opens_account() holds,
-/// the caller also appends make_opened_record() and get_opened_key(). It stores find_rotated_key() too.
+/// the caller also appends make_opened_record() and get_opened_key(), and calls ControlTable::apply_opening(). It
+/// stores find_rotated_key() too.
 template <typename Finder, typename Ids>
 void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
                    const StateWriter<Finder, Ids>& state) {
@@ -120,6 +130,9 @@ void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockD
   application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/false, state);
   if (const auto reservation = find_reservation(transaction)) [[unlikely]] {
     state.reservations.apply_change(transaction, descriptor, *state.find_record(reservation->payer));
+  }
+  if (application_detail::may_change_controls(transaction, state)) [[unlikely]] {
+    state.controls.apply_transaction(transaction, descriptor, state.find_record);
   }
 }
 
@@ -150,6 +163,9 @@ void revert_outcome(const Transaction& transaction, Outcome outcome, const Block
   application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/true, state);
   if (const auto reservation = find_reservation(transaction)) [[unlikely]] {
     state.reservations.revert_change(*state.find_record(reservation->payer));
+  }
+  if (application_detail::may_change_controls(transaction, state)) [[unlikely]] {
+    state.controls.revert_transaction(transaction, state.find_record);
   }
 }
 

@@ -52,7 +52,9 @@ class WriterFirstMutex {
 /// Moves its own copy of the accounts through the executor's results, and hashes only when a call needs a root.
 class CursorCommitter final : public Committer {
  public:
-  explicit CursorCommitter(std::shared_ptr<IdStore> id_store) : ids_(std::move(id_store)) {}
+  explicit CursorCommitter(std::shared_ptr<IdStore> id_store) : ids_(std::move(id_store)) {
+    store_.set_control_listener([this](AccountId account_id) { tree_.invalidate_sections(account_id); });
+  }
 
   void append_accounts(std::span<const Account> accounts) override {
     store_.append_accounts(accounts);
@@ -141,6 +143,7 @@ class CursorCommitter final : public Committer {
       witness.accounts[index].key = *store_.get_keyed_record(witness.account_ids[index]).key;
       witness.accounts[index].sections = make_sections(ids_.compute_root(witness.account_ids[index]));
       witness.accounts[index].entry_count = store_.get_entry_counts().get_count(witness.account_ids[index]);
+      witness.accounts[index].controls = store_.get_controls(witness.account_ids[index]);
     }
     for (const PartialIdTrie& trie :
          ids_.extract_all_paths(list_witness_slots(witness.transactions, witness.account_count))) {
@@ -171,6 +174,7 @@ class CursorCommitter final : public Committer {
     account.sections = make_sections(ids_.get_finalized_root(account_id));
     account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
     account.reservations = store_.get_finalized_reservation_set(account_id).extract_paths({});
+    account.controls = store_.get_finalized_controls(account_id);
     return {account_id, std::move(account), account_count, finalized_tree_.create_proof(store_, ids_, account_id),
             finalized_registry_hash_};
   }
@@ -285,7 +289,8 @@ class CursorCommitter final : public Committer {
         tree_.invalidate_sections(account_id);
       });
       invalidate_entry_counts(transaction);
-      // The section of reservations has the salt. Its other changes all use an id of the account.
+      // The sections of reservations and controls have the salt. Other changes of reservations all use an id of the
+      // account.
       if (outcome == Outcome::applied && std::holds_alternative<SaltAccounts>(transaction.operation)) {
         visit_named_accounts(transaction, [this](AccountId account_id) { tree_.invalidate_sections(account_id); });
       }

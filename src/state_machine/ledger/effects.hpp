@@ -42,11 +42,11 @@ void visit_postings(AccountId sender, const Operation& operation, const Visitor&
       },
       [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
                      StartGeneration, Reserve, VoidReservation, ExpireReservation> auto&) {},
-      [](const IdMaintenance auto&) {});
+      [](const IdMaintenance auto&) {}, [](const ControlKind auto&) {});
 }
 
-/// A field of an account other than its balance, nonces, ids and reservations.
-enum class Attribute : uint8_t { key, salt, frozen_flag, registrar_flag, mode };
+/// A field of an account other than its balance, nonces, ids, reservations and what its hot key has spent.
+enum class Attribute : uint8_t { key, salt, frozen_flag, registrar_flag, mode, controls };
 
 inline bool is_account_range_valid(const SaltAccounts& salting) {
   return salting.first_account <= salting.last_account &&
@@ -73,8 +73,10 @@ void visit_attribute_changes(const Transaction& transaction, const Visitor& visi
         }
       },
       [&](const OneOf<BeginImport, EnableIds> auto&) { visit(transaction.sender, Attribute::mode); },
-      [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem, AbortAttempt,
-                     CancelId, ImportIds, StartGeneration, EnableEntryCount> auto&) {},
+      [&](const OneOf<SetRecovery, SetSigners> auto&) { visit(transaction.sender, Attribute::controls); },
+      [&](const RecoveryStep auto& step) { visit(step.account_id, Attribute::controls); },
+      [](const OneOf<Transfer, OpenAccount, OpenRecoverableAccount, CancelNonces, ChangeMembership, AtomicTransfer,
+                     Issue, Redeem, AbortAttempt, CancelId, ImportIds, StartGeneration, EnableEntryCount> auto&) {},
       [](const ReservationKind auto&) {});
 }
 
@@ -94,6 +96,8 @@ void visit_named_accounts(const Transaction& transaction, const Visitor& visit) 
   } else if (const auto resolved = find_resolution(transaction.operation)) {
     const Reservation& terms = resolved->reservation;
     for (const AccountId account_id : {terms.payer, terms.recipient, terms.resolver}) visit(account_id);
+  } else if (const RecoveryPolicy* policy = find_recovery_policy(transaction.operation)) {
+    visit(policy->recovery_account);
   }
 }
 

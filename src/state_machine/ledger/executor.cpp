@@ -246,6 +246,11 @@ class SequentialExecutor final : public Executor {
     return *store_.get_finalized_keyed_record(account_id).key;
   }
 
+  OptionalControls get_finalized_controls(AccountId account_id) const override {
+    const auto pause = pause_execution();
+    return store_.get_finalized_controls(account_id);
+  }
+
   bool is_any_nonce_finalized(AccountId account_id, NonceRange range) const override {
     const auto pause = pause_execution();
     return account_id < store_.get_finalized_account_count() &&
@@ -258,6 +263,7 @@ class SequentialExecutor final : public Executor {
     Account account = store_.get_nonce_table().describe_account(store_.get_keyed_record(account_id));
     account.entry_count = store_.get_entry_counts().get_count(account_id);
     account.reservations = store_.get_reservation_set(account_id).extract_paths({});
+    account.controls = store_.get_controls(account_id);
     return account;
   }
 
@@ -267,6 +273,7 @@ class SequentialExecutor final : public Executor {
     Account account = store_.get_nonce_table().describe_account(store_.get_finalized_keyed_record(account_id));
     account.entry_count = store_.get_entry_counts().get_finalized_count(account_id);
     account.reservations = store_.get_finalized_reservation_set(account_id).extract_paths({});
+    account.controls = store_.get_finalized_controls(account_id);
     return account;
   }
 

@@ -125,6 +125,8 @@ class Executor {
   virtual std::optional<AccountId> find_exposed_account(AccountId account_id) const = 0;
   /// Returns nothing if the finalized state lacks the account.
   virtual std::optional<PublicKey> find_finalized_key(AccountId account_id) const = 0;
+  /// The finalized state must have the account.
+  virtual OptionalControls get_finalized_controls(AccountId account_id) const = 0;
   virtual bool is_any_nonce_finalized(AccountId account_id, NonceRange range) const = 0;
   // The next two have no nonce_tree, and omit the nonces beyond nonce_range_count_max ranges. For an account with a
   // full tree they take milliseconds.

@@ -55,7 +55,7 @@ uint32_t hash_group_leaves(const AccountStore& store, const IdTrieView& ids, Acc
         add_salted_sections(make_sections(ids.get_finalized_root(first_id + index)),
                             store.get_entry_counts().get_finalized_count(first_id + index),
                             store.get_reservations().get_finalized_set(first_id + index, *records[index].record),
-                            records[index].record->salt);
+                            store.get_finalized_controls(first_id + index), records[index].record->salt);
     leaves[index] = hash_leaf(leaves[index], sections);
   }
   return count;

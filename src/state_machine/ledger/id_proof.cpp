@@ -20,6 +20,7 @@ Hash compute_base_hash(Account account) {
   account.sections.clear();
   account.entry_count = 0;
   account.reservations = {};
+  account.controls = {};
   return hash_accounts({&account, 1}).front();
 }
 

@@ -39,6 +39,7 @@ bool has_valid_id(const Transaction& transaction) {
       [&](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem,
                       SetFrozen, ChangeRegistry, AbortAttempt, CancelId, StartGeneration, EnableEntryCount, Reserve,
                       CaptureReservation, VoidReservation> auto&) { return is_selectable_id(id); },
+      [&](const ControlKind auto&) { return is_selectable_id(id); },
       [&](const ExpireReservation&) { return is_resolution_id(id); });
 }
 

@@ -21,7 +21,8 @@ Operation remove_currencies(const Operation& operation) {
       },
       [&](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
                       StartGeneration> auto&) { return operation; },
-      [&](const IdMaintenance auto&) { return operation; }, [&](const ReservationKind auto&) { return operation; });
+      [&](const IdMaintenance auto&) { return operation; }, [&](const ReservationKind auto&) { return operation; },
+      [&](const ControlKind auto&) { return operation; });
 }
 
 /// Returns `operation` without cosignatures, and with its legs in ascending order.
@@ -65,6 +66,10 @@ Status check_size_limits(const Redeem& redemption) {
   return check_count("cosignatures", redemption.cosignatures.size(), leg_count_max);
 }
 
+Status check_size_limits(const SetSigners& change) {
+  return check_count("policy.keys", change.policy.keys.size(), signer_count_max);
+}
+
 Status check_size_limits(const ImportIds& import) {
   return check_count("ids", import.ids.size(), imported_id_count_max);
 }
@@ -93,7 +98,7 @@ Operation replace_cosignatures(const Operation& operation, std::span<const Cosig
                       ChangeRegistry, StartGeneration, Reserve, VoidReservation, ExpireReservation> auto&) {
         return operation;
       },
-      [&](const IdMaintenance auto&) { return operation; });
+      [&](const IdMaintenance auto&) { return operation; }, [&](const ControlKind auto&) { return operation; });
 }
 
 bool is_same_operation(const Operation& left, const Operation& right) {

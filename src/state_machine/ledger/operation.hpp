@@ -7,6 +7,7 @@
 
 #include "base/boxed.hpp"
 #include "base/overloaded.hpp"
+#include "ledger/account_controls.hpp"
 #include "ledger/reservation.hpp"
 
 namespace proofledger {
@@ -185,7 +186,8 @@ using Operation =
     std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, Boxed<AtomicTransfer>,
                  Boxed<Issue>, Boxed<Redeem>, SetFrozen, Boxed<ChangeRegistry>, AbortAttempt, CancelId, BeginImport,
                  Boxed<ImportIds>, EnableIds, Boxed<StartGeneration>, EnableEntryCount, Boxed<Reserve>,
-                 Boxed<CaptureReservation>, Boxed<VoidReservation>, Boxed<ExpireReservation>>;
+                 Boxed<CaptureReservation>, Boxed<VoidReservation>, Boxed<ExpireReservation>, SetRecovery,
+                 RequestRecovery, CancelRecovery, CompleteRecovery, Boxed<SetSigners>, Boxed<OpenRecoverableAccount>>;
 
 /// By index of the alternative.
 inline constexpr auto operation_kind_names = std::to_array<std::string_view>({"transfer",
@@ -209,7 +211,13 @@ inline constexpr auto operation_kind_names = std::to_array<std::string_view>({"t
                                                                               "reserve",
                                                                               "capture_reservation",
                                                                               "void_reservation",
-                                                                              "expire_reservation"});
+                                                                              "expire_reservation",
+                                                                              "set_recovery",
+                                                                              "request_recovery",
+                                                                              "cancel_recovery",
+                                                                              "complete_recovery",
+                                                                              "set_signers",
+                                                                              "open_recoverable_account"});
 static_assert(operation_kind_names.size() == std::variant_size_v<Operation>);
 
 /// The kinds that change only the sender's sections or its mode.
@@ -240,6 +248,20 @@ const Kind* find_kind(const Operation& operation) {
   }
 }
 
+/// Returns the key and the currency of the account that `operation` opens, if it has such a kind.
+inline std::optional<OpenAccount> find_opening(const Operation& operation) {
+  if (const auto* opening = find_kind<OpenAccount>(operation)) return *opening;
+  const auto* opening = find_kind<OpenRecoverableAccount>(operation);
+  return opening != nullptr ? std::optional(OpenAccount{opening->owner_key, opening->currency}) : std::nullopt;
+}
+
+/// Returns null unless `operation` names a recovery account.
+inline const RecoveryPolicy* find_recovery_policy(const Operation& operation) {
+  if (const auto* opening = find_kind<OpenRecoverableAccount>(operation)) return &opening->policy;
+  const auto* change = find_kind<SetRecovery>(operation);
+  return change != nullptr && change->policy ? &*change->policy : nullptr;
+}
+
 /// Refers to the terms inside an operation.
 struct ResolvedReservation {
   const Reservation& reservation;
@@ -264,7 +286,8 @@ inline std::span<const Cosignature> get_cosignatures(const Operation& operation)
                      ChangeRegistry, StartGeneration, Reserve, VoidReservation, ExpireReservation> auto&) {
         return std::span<const Cosignature>();
       },
-      [](const IdMaintenance auto&) { return std::span<const Cosignature>(); });
+      [](const IdMaintenance auto&) { return std::span<const Cosignature>(); },
+      [](const ControlKind auto&) { return std::span<const Cosignature>(); });
 }
 
 /// Returns `operation` with `cosignatures` in place of its own. A kind that has none is returned unchanged.
@@ -279,18 +302,20 @@ inline bool is_governance_change(const Operation& operation) {
   return visit_operation(
       operation, [](const OneOf<ChangeMembership, ChangeRegistry, StartGeneration> auto&) { return true; },
       [](const IdMaintenance auto&) { return false; }, [](const ReservationKind auto&) { return false; },
+      [](const ControlKind auto&) { return false; },
       [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, AtomicTransfer, Issue, Redeem,
                      SetFrozen> auto&) { return false; });
 }
 
 /// Returns the number of plain transfers that `operation` counts as in size limits and in the cost of proving: its
-/// legs, imported ids or signatures, whichever are more. Except for a governance change, each unit encodes to at most
-/// 256 bytes.
+/// legs, imported ids, assigned keys or signatures, whichever are more. Except for a governance change, each unit
+/// encodes to at most 256 bytes.
 inline uint32_t get_weight(const Operation& operation) {
   size_t element_count = 0;
   if (const auto* transfer = find_kind<AtomicTransfer>(operation)) element_count = transfer->legs.size();
   if (const auto* import = find_kind<ImportIds>(operation)) element_count = import->ids.size();
   if (const auto* capture = find_kind<CaptureReservation>(operation)) element_count = 1 + capture->legs.size();
+  if (const auto* change = find_kind<SetSigners>(operation)) element_count = 1 + change->policy.keys.size();
   return static_cast<uint32_t>(std::max(element_count, 1 + get_cosignatures(operation).size()));
 }
 

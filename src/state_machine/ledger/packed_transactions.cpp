@@ -5,13 +5,15 @@
 namespace proofledger {
 namespace {
 
-static_assert(boost::pfr::tuple_size_v<Transaction> == 10 && boost::pfr::tuple_size_v<Transfer> == 4,
+static_assert(boost::pfr::tuple_size_v<Transaction> == 11 && boost::pfr::tuple_size_v<Transfer> == 4,
               "the packed encoding must cover every field");
 
 constexpr uint8_t has_signer_flag = 1;
 constexpr uint8_t has_expiry_flag = 2;
 constexpr uint8_t is_transfer_flag = 4;
 constexpr uint8_t has_reference_flag = 8;
+/// Without is_transfer_flag, that bit announces extensions. The operation of such a transaction is never packed.
+constexpr uint8_t has_extensions_flag = has_reference_flag;
 constexpr uint8_t is_format_2_flag = 16;
 constexpr uint8_t has_payment_flag = 32;
 constexpr uint8_t has_stem_flag = 64;
@@ -50,7 +52,9 @@ class PackingContext {
       flags |= has_signer_flag;
     }
     if (transaction.expiry_height != expiry_height_) flags |= has_expiry_flag;
-    if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
+    if (has_extensions(transaction)) {
+      flags |= has_extensions_flag;
+    } else if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
       flags |= is_transfer_flag;
       if (transfer->reference != ClientReference()) flags |= has_reference_flag;
     }
@@ -147,7 +151,11 @@ void read_terms(Reader& reader, const PackingContext& context, uint8_t flags, Tr
   }
   transaction.generation = terms.generation;
   transaction.expiry_time_ms = terms.expiry_time_ms;
-  if (transfer != nullptr) transfer->currency = terms.currency;
+  if (transfer == nullptr) return;
+  if ((flags & is_transfer_flag) == 0 && transfer->currency != terms.currency) {
+    reader.fail("a packed transfer with extensions has two currencies");
+  }
+  transfer->currency = terms.currency;
 }
 
 void write_transaction(Writer& writer, const PackingContext& context, const Transaction& transaction) {
@@ -164,12 +172,14 @@ void write_transaction(Writer& writer, const PackingContext& context, const Tran
   }
   if (!has_nonce) write_payment(writer, context, flags, transaction.sender, transaction.payment.value());
   if ((flags & has_expiry_flag) != 0) write_difference(writer, transaction.expiry_height, context.get_expiry_height());
-  if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
-    writer.write(transfer->recipient);
-    write_varint(writer, transfer->amount);
-    if ((flags & has_reference_flag) != 0) writer.write(transfer->reference);
+  if ((flags & is_transfer_flag) != 0) {
+    const auto& transfer = std::get<Transfer>(transaction.operation);
+    writer.write(transfer.recipient);
+    write_varint(writer, transfer.amount);
+    if ((flags & has_reference_flag) != 0) writer.write(transfer.reference);
   } else {
     write_operation(writer, transaction.operation, transaction.format);
+    if ((flags & has_extensions_flag) != 0) write_extensions(writer, transaction);
   }
   if ((flags & has_terms_flag) != 0) write_terms(writer, context, transaction);
   writer.write(transaction.signature);
@@ -200,6 +210,7 @@ void read_transaction(Reader& reader, const PackingContext& context, Transaction
     if ((flags & has_reference_flag) != 0) reader.read(transfer.reference);
   } else {
     transaction.operation = read_operation(reader, transaction.format);
+    if ((flags & has_extensions_flag) != 0) read_extensions(reader, transaction);
   }
   if ((flags & is_format_2_flag) != 0) read_terms(reader, context, flags, transaction);
   reader.read(transaction.signature);

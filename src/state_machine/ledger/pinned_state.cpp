@@ -30,7 +30,7 @@ void PinnedState::save_account(AccountId account_id, const AccountRecord& record
   const uint64_t bit = uint64_t{1} << (account_id % 64);
   if (!has_attribute_change && (word & bit) != 0) return;
   word |= bit;
-  if (!has_attribute_change && !record.has_nonce_set) {
+  if (!has_attribute_change && !record.has_nonce_set && !record.has_controls) {
     buckets_[account_id / bucket_account_count].push_back({account_id, record.balance, record.nonce_value});
   } else if (!saved_accounts_.contains(account_id)) {
     saved_accounts_.emplace(account_id, export_account(account_id));
@@ -38,7 +38,10 @@ void PinnedState::save_account(AccountId account_id, const AccountRecord& record
 }
 
 Account PinnedState::export_account(AccountId account_id) const {
-  return store_.get_nonce_table().export_account(store_.get_finalized_keyed_record(account_id), {&all_nonces, 1});
+  Account account =
+      store_.get_nonce_table().export_account(store_.get_finalized_keyed_record(account_id), {&all_nonces, 1});
+  account.controls = store_.get_finalized_controls(account_id);
+  return account;
 }
 
 AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
@@ -61,7 +64,7 @@ AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
     const KeyedRecord source = store_.get_finalized_keyed_record(account_id);
     chunk.keys.push_back(*source.key);
     AccountRecord& record = chunk.records.emplace_back(*source.record);
-    if (!record.has_nonce_set) continue;
+    if (!record.has_nonce_set && !record.has_controls) continue;
     if (!chunk.accounts.contains(account_id)) chunk.accounts.emplace(account_id, export_account(account_id));
     record.has_nonce_set = false;
   }

@@ -57,7 +57,7 @@ class PinnedState {
   std::vector<uint64_t> saved_bits_;
   /// Each bucket holds the counters of a fixed range of ids, unsorted. They take precedence over `saved_accounts_`.
   std::vector<std::deque<SavedCounters>> buckets_;
-  /// The accounts that had a nonce set, or of which an Attribute changed.
+  /// The accounts that had a nonce set or controls, or of which an Attribute changed.
   std::map<AccountId, Account> saved_accounts_;
   /// Those of the unread accounts.
   EntryCounts::Counts entry_counts_;

@@ -35,6 +35,7 @@ class PartialState {
       records_.push_back(nonce_table_.create_record(account));
       keys_.push_back(account.key);
       reservations_.load_set(account_ids_[records_.size() - 1], account.reservations, records_.back());
+      controls_.load_controls(account_ids_[records_.size() - 1], account.controls, records_.back());
     }
   }
 
@@ -46,15 +47,18 @@ class PartialState {
     const auto get_state = [this](AccountId account_id, const PaymentAttempt& payment) {
       return ids_.get_state(account_id, payment);
     };
-    const ExecutionResult result =
-        evaluate_transaction(transaction, context, {find, get_key, nonce_table_, registry_, reservations_, get_state});
+    const ExecutionResult result = evaluate_transaction(
+        transaction, context, {find, get_key, nonce_table_, registry_, reservations_, controls_, get_state});
     if (const auto* outcome = std::get_if<Outcome>(&result)) {
       apply_outcome(transaction, *outcome, descriptor,
-                    StateWriter{find, nonce_table_, registry_, ids_, entry_counts_, reservations_});
-      if (const PublicKey* key = find_rotated_key(transaction, *outcome)) keys_[get_index(transaction.sender)] = *key;
+                    StateWriter{find, nonce_table_, registry_, ids_, entry_counts_, reservations_, controls_});
+      if (const auto rotation = find_rotated_key(transaction, *outcome)) {
+        keys_[get_index(rotation->account_id)] = rotation->new_key;
+      }
       if (opens_account(transaction, *outcome)) {
         keys_.push_back(get_opened_key(transaction));
         records_.push_back(make_opened_record(transaction, descriptor, account_count_));
+        controls_.apply_opening(transaction, descriptor.height, account_count_, records_.back());
         account_ids_.push_back(account_count_++);
       }
     }
@@ -110,6 +114,8 @@ class PartialState {
     for (size_t index = 0; index < segment.accounts.size(); ++index) {
       segment.accounts[index].key = keys_[get_index(segment.account_ids[index])];
       segment.accounts[index].entry_count = entry_counts_.get_count(segment.account_ids[index]);
+      segment.accounts[index].controls =
+          controls_.get_controls(segment.account_ids[index], *find_record(segment.account_ids[index]));
     }
     export_witness_reservations(segment, [this](AccountId account_id) -> const ReservationSet& {
       return reservations_.get_set(account_id, *find_record(account_id));
@@ -154,7 +160,8 @@ class PartialState {
   /// Replaces the base hash of the account in `leaf` by its leaf.
   void extend_leaf(AccountId account_id, const AccountRecord& record, Hash& leaf) const {
     leaf = hash_leaf(leaf, add_salted_sections(ids_.get_sections(account_id), entry_counts_.get_count(account_id),
-                                               reservations_.get_set(account_id, record), record.salt));
+                                               reservations_.get_set(account_id, record),
+                                               controls_.get_controls(account_id, record), record.salt));
   }
 
   tl::unexpected<Error> make_multiproof_error() const {
@@ -183,6 +190,7 @@ class PartialState {
   PartialIds ids_;
   EntryCounts entry_counts_;
   ReservationTable reservations_;
+  ControlTable controls_;
   std::span<const Hash> siblings_;
   Registry registry_;
 };
@@ -364,8 +372,8 @@ std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transa
   std::vector<AccountId> account_ids;
   for (const Transaction& transaction : transactions) {
     visit_named_accounts(transaction, [&](AccountId account_id) { account_ids.push_back(account_id); });
-    if (std::holds_alternative<OpenAccount>(transaction.operation) ||
-        find_kind<StartGeneration>(transaction.operation) != nullptr || transaction.sender >= account_count)
+    if (find_opening(transaction.operation) || find_kind<StartGeneration>(transaction.operation) != nullptr ||
+        transaction.sender >= account_count)
       account_ids.push_back(account_count - 1);
   }
   std::erase_if(account_ids, [&](AccountId account_id) { return account_id >= account_count; });

@@ -44,8 +44,8 @@ struct SegmentWitness {
 /// there is no transaction. The last account's path holds every sibling that appended leaves need.
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count);
 
-/// Returns the accounts with witness.account_ids, without keys, sections, entry counts and reservations. Their nonce
-/// trees reveal what witness.transactions read.
+/// Returns the accounts with witness.account_ids, without keys, sections, entry counts, reservations and controls.
+/// Their nonce trees reveal what witness.transactions read.
 std::vector<Account> export_witness_accounts(const SegmentWitness& witness, const NonceTable& nonce_table,
                                              const std::function<const AccountRecord&(AccountId)>& get_record);
 

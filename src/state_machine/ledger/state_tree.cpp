@@ -106,7 +106,7 @@ StateTree::StateTree(const AccountStore& store, const IdTrieView& ids)
 Hash StateTree::build_root() {
   for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) {
     if (ids_.compute_root(account_id) || store_.get_entry_counts().get_count(account_id) != 0 ||
-        store_.get_record(account_id).has_reservations) {
+        store_.get_record(account_id).has_reservations || store_.get_record(account_id).has_controls) {
       invalidate_sections(account_id);
     }
   }
@@ -163,7 +163,8 @@ void StateTree::update_sections(AccountId account_id) {
   sections_.set_sections(
       account_id,
       add_salted_sections(make_sections(ids_.compute_root(account_id)), store_.get_entry_counts().get_count(account_id),
-                          store_.get_reservation_set(account_id), store_.get_record(account_id).salt));
+                          store_.get_reservation_set(account_id), store_.get_controls(account_id),
+                          store_.get_record(account_id).salt));
 }
 
 Hash StateTree::update_root() {

@@ -17,6 +17,8 @@ constexpr HashDomain transaction_domain("proofledger transaction");
 constexpr HashDomain change_domain("proofledger membership change");
 constexpr HashDomain operation_domain("proofledger operation");
 constexpr HashDomain cosignature_domain("proofledger cosigning");
+constexpr HashDomain approval_domain("proofledger approval");
+constexpr HashDomain approved_transaction_domain("proofledger approved transaction");
 
 /// Encodings are padded with zeros to this size, so that all kinds of transaction share one multi-buffer pass.
 constexpr size_t padded_transaction_size = 3 * hash_block_size;
@@ -111,6 +113,9 @@ std::optional<Hash> hash_large_operation(const Operation& operation, Transaction
 void write_padded_transaction(Writer& writer, const Transaction& transaction) {
   static constexpr std::array<uint8_t, padded_transaction_size> padding{};
   const size_t start_offset = writer.get_bytes().size();
+  // hash_transactions() replaces the hash of such a transaction.
+  if (has_extensions(transaction)) [[unlikely]]
+    return writer.write(padding);
   if (const std::optional<Hash> operation_hash = hash_large_operation(transaction.operation, transaction.format)) {
     write_transaction_prefix(writer, transaction);
     writer.write(static_cast<uint8_t>(transaction.operation.index()));
@@ -129,7 +134,7 @@ void write_padded_transaction(Writer& writer, const Transaction& transaction) {
 
 uint64_t sum_weights(std::span<const Transaction> transactions) {
   uint64_t weight = 0;
-  for (const Transaction& transaction : transactions) weight += get_weight(transaction.operation);
+  for (const Transaction& transaction : transactions) weight += get_weight(transaction);
   return weight;
 }
 
@@ -151,6 +156,36 @@ Hash compute_signed_message(const Transaction& transaction, const Hash& chain_id
                                         : compute_cosignature_message(transaction, chain_id, signer);
   }
   return compute_format_2_message(transaction, chain_id, signer);
+}
+
+Hash compute_approval_message(const Transaction& transaction, const Hash& chain_id, AccountId account_id,
+                              uint64_t expiry_time_ms) {
+  std::vector<Cosignature> cosigners;
+  for (const Cosignature& cosigner : get_cosignatures(transaction.operation)) {
+    cosigners.push_back({.account_id = cosigner.account_id, .payment = cosigner.payment});
+  }
+  Transaction terms = transaction;
+  terms.expiry_time_ms = expiry_time_ms;
+  Writer writer;
+  writer.write(chain_id);
+  writer.write(account_id);
+  write_transaction_prefix(writer, terms);
+  write_operation(writer, replace_cosignatures(terms.operation, cosigners), terms.format);
+  return hash_bytes(approval_domain, writer.get_bytes());
+}
+
+Approval make_approval(const Transaction& transaction, const Hash& chain_id, AccountId account_id,
+                       const SigningKey& key) {
+  const Hash message = compute_approval_message(transaction, chain_id, account_id, transaction.expiry_time_ms);
+  return {account_id, transaction.expiry_time_ms, key.get_public_key(), key.sign(message.bytes)};
+}
+
+void add_approval(Transaction& transaction, const Approval& approval) {
+  std::vector<Approval> approvals{approval};
+  std::ranges::copy_if(get_approvals(transaction), std::back_inserter(approvals),
+                       [&](const Approval& entry) { return get_approver(entry) != get_approver(approval); });
+  std::ranges::sort(approvals, {}, get_approver);
+  set_approvals(transaction, std::move(approvals));
 }
 
 void set_cosignature(Transaction& transaction, const Cosignature& cosignature) {
@@ -206,6 +241,10 @@ std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> trans
       digests.push_back(
           {entry.public_key, compute_cosignature_message(transaction, chain_id, entry.account_id), entry.signature});
     }
+    for (const auto& [account_id, expiry_time_ms, public_key, signature] : get_approvals(transaction)) {
+      digests.push_back(
+          {public_key, compute_approval_message(transaction, chain_id, account_id, expiry_time_ms), signature});
+    }
     transaction_indexes.resize(digests.size(), index);
   }
   std::vector<uint32_t> invalid_indexes = find_invalid_digest_signatures(digests);
@@ -224,6 +263,11 @@ std::vector<Hash> hash_transactions(std::span<const Transaction> transactions) {
       write_padded_transaction(writer, transaction);
     }
     hash_contiguous(transaction_domain, writer.get_bytes(), std::span(hashes).subspan(offset, count));
+    for (size_t index = offset; index < offset + count; ++index) {
+      if (has_extensions(transactions[index])) [[unlikely]] {
+        hashes[index] = hash_values(approved_transaction_domain, transactions[index]);
+      }
+    }
   }
   return hashes;
 }

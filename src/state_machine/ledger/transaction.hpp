@@ -26,11 +26,40 @@ struct Transaction {
   uint64_t generation = 0;
   /// The latest block timestamp that may execute the transaction, or 0 for any.
   uint64_t expiry_time_ms = 0;
+  /// Use get_approvals() and set_approvals().
+  HeapOptional<std::vector<Approval>> approvals;
 
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
   bool operator==(const Transaction&) const = default;
 };
+
+/// Those of a valid transaction ascend strictly by get_approver().
+inline std::span<const Approval> get_approvals(const Transaction& transaction) {
+  return transaction.approvals ? std::span(*transaction.approvals) : std::span<const Approval>();
+}
+inline void set_approvals(Transaction& transaction, std::vector<Approval> approvals) {
+  transaction.approvals = {};
+  if (!approvals.empty()) transaction.approvals = HeapOptional(std::move(approvals));
+}
+inline std::pair<AccountId, PublicKey> get_approver(const Approval& approval) {
+  return {approval.account_id, approval.public_key};
+}
+
+/// Adds one unit for each approval to the weight of the operation.
+inline uint32_t get_weight(const Transaction& transaction) {
+  return get_weight(transaction.operation) + static_cast<uint32_t>(get_approvals(transaction).size());
+}
+
+/// Returns the existing account whose controls the kind of `transaction` changes, if any.
+inline std::optional<AccountId> find_controlled_account(const Transaction& transaction) {
+  const Operation& operation = transaction.operation;
+  if (const auto* step = find_kind<RequestRecovery>(operation)) return step->account_id;
+  if (const auto* step = find_kind<CancelRecovery>(operation)) return step->account_id;
+  if (const auto* step = find_kind<CompleteRecovery>(operation)) return step->account_id;
+  const bool is_own = find_kind<SetRecovery>(operation) != nullptr || find_kind<SetSigners>(operation) != nullptr;
+  return is_own ? std::optional(transaction.sender) : std::nullopt;
+}
 
 /// Returns the last nonce that `transaction` consumes. It differs from the first only for a cancellation.
 inline Nonce get_last_nonce(const Transaction& transaction) {
@@ -40,7 +69,7 @@ inline Nonce get_last_nonce(const Transaction& transaction) {
 
 /// Returns true if `transaction` appends an account when it has `outcome`.
 inline bool opens_account(const Transaction& transaction, Outcome outcome) {
-  return outcome == Outcome::applied && std::holds_alternative<OpenAccount>(transaction.operation);
+  return outcome == Outcome::applied && find_opening(transaction.operation);
 }
 
 /// Returns null unless `transaction` is a change_membership.
@@ -72,6 +101,15 @@ uint64_t sum_weights(std::span<const Transaction> transactions);
 Hash compute_cosigned_digest(const Transaction& transaction, const Hash& chain_id);
 /// Returns the Ed25519 message of the sender or a cosigner.
 Hash compute_signed_message(const Transaction& transaction, const Hash& chain_id, AccountId signer);
+/// Returns the Ed25519 message of an approval with these `account_id` and `expiry_time_ms`.
+Hash compute_approval_message(const Transaction& transaction, const Hash& chain_id, AccountId account_id,
+                              uint64_t expiry_time_ms);
+/// Returns an approval that expires with `transaction`, which has format 2 and the attempts of its cosigners.
+Approval make_approval(const Transaction& transaction, const Hash& chain_id, AccountId account_id,
+                       const SigningKey& key);
+/// Adds or replaces the approval of that account and key, and keeps the list ascending. The sender and the cosigners
+/// sign afterwards.
+void add_approval(Transaction& transaction, const Approval& approval);
 /// Adds or replaces the cosignature of cosignature.account_id, and keeps the list ascending. It does nothing if the
 /// kind has no cosignatures in the transaction's format.
 void set_cosignature(Transaction& transaction, const Cosignature& cosignature);
@@ -87,8 +125,8 @@ void sign_transaction_randomized(Transaction& transaction, const Hash& chain_id,
 /// Signs each transaction with the seed of the same index. It is faster than sign_transaction() from two on.
 void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id, std::vector<KeySeed> seeds);
 
-/// Returns the ascending indexes of the transactions with an invalid signature or cosignature. Ingress and provers both
-/// use it.
+/// Returns the ascending indexes of the transactions with an invalid signature, cosignature or approval. Ingress and
+/// provers both use it.
 std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> transactions, const Hash& chain_id);
 
 /// Hashes all fields, the signature included. The hashes are the leaves of a block's data tree.

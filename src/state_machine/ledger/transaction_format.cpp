@@ -6,7 +6,7 @@ namespace proofledger {
 namespace {
 
 constexpr size_t format_1_kind_count = 11;
-constexpr uint8_t extension_count = 0;
+constexpr uint8_t approval_extension_type = 0;
 constexpr uint8_t signer_key_count = 1;
 
 /// Calls `visit` with each field that `value`, an operation's kind or a list's element, has in format 1.
@@ -136,6 +136,26 @@ Operation read_format_1_fields(Reader& reader, uint8_t kind) {
   });
 }
 
+[[gnu::noinline]] void write_extensions(Writer& writer, const Transaction& transaction) {
+  writer.write(static_cast<uint8_t>(get_approvals(transaction).size()));
+  for (const Approval& approval : get_approvals(transaction)) {
+    writer.write(approval_extension_type);
+    writer.write(approval);
+  }
+}
+
+void read_extensions(Reader& reader, Transaction& transaction) {
+  const auto count = reader.read<uint8_t>();
+  if (count == 0) return;
+  if (count > approval_count_max) return reader.fail("a transaction has too many extensions");
+  std::vector<Approval> approvals(count);
+  for (Approval& approval : approvals) {
+    read_count(reader, approval_extension_type, "a transaction has an unknown extension");
+    reader.read(approval);
+  }
+  set_approvals(transaction, std::move(approvals));
+}
+
 [[gnu::flatten]] void write_transaction_prefix(Writer& writer, const Transaction& transaction) {
   const bool is_format_1 = transaction.format == TransactionFormat::version_1;
   writer.write(transaction.sender);
@@ -150,7 +170,7 @@ Operation read_format_1_fields(Reader& reader, uint8_t kind) {
 
 [[gnu::flatten]] void write_transaction_signer(Writer& writer, const Transaction& transaction) {
   if (transaction.format == TransactionFormat::version_2) {
-    writer.write(extension_count);
+    has_extensions(transaction) ? write_extensions(writer, transaction) : writer.write(uint8_t{0});
     writer.write(signer_key_count);
   }
   writer.write(transaction.public_key);
@@ -178,7 +198,7 @@ void Transaction::decode_from(Reader& reader) {
     nonce = payment ? no_nonce : reader.read<Nonce>();
     reader.read(expiry_time_ms);
     reader.read(operation);
-    read_count(reader, extension_count, "a transaction has an unknown extension");
+    read_extensions(reader, *this);
     read_signer_key(reader, public_key);
   }
   reader.read(signature);

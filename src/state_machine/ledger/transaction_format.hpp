@@ -21,6 +21,13 @@ Operation read_operation(Reader& reader, TransactionFormat format);
 /// Reads the fields of a format 1 operation whose `kind` has been read.
 Operation read_format_1_fields(Reader& reader, uint8_t kind);
 
+inline bool has_extensions(const Transaction& transaction) {
+  return !get_approvals(transaction).empty() && transaction.format == TransactionFormat::version_2;
+}
+/// The count and the extensions of format 2.
+void write_extensions(Writer& writer, const Transaction& transaction);
+void read_extensions(Reader& reader, Transaction& transaction);
+
 /// Writes what precedes the kind.
 void write_transaction_prefix(Writer& writer, const Transaction& transaction);
 /// Writes what lies between the operation and the sender's signature.

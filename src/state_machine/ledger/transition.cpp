@@ -4,6 +4,8 @@
 
 #include "base/assert.hpp"
 #include "chain/copy_guarantee.hpp"
+#include "ledger/authority.hpp"
+#include "ledger/control_rules.hpp"
 #include "ledger/id_rules.hpp"
 #include "ledger/reservation_rules.hpp"
 
@@ -43,6 +45,7 @@ bool has_valid_fields(const Transaction& transaction, const TransitionContext& c
   const bool has_valid_identity =
       transaction.payment ? has_valid_id(transaction) : range.first <= range.last && range.last <= nonce_max;
   if (!has_valid_identity || !has_valid_postings(transaction)) return false;
+  if (transaction.approvals && !has_valid_approvals(transaction)) return false;
   return visit_operation(
       transaction.operation, [&](const CancelNonces&) { return !state.nonce_table.is_any_nonce_used(sender, range); },
       [&](const SaltAccounts& salting) {
@@ -58,6 +61,7 @@ bool has_valid_fields(const Transaction& transaction, const TransitionContext& c
       [&](const ReservationKind auto&) {
         return has_valid_reservation_fields(transaction) && has_valid_cosigners(transaction);
       },
+      [&](const ControlKind auto&) { return has_valid_control_fields(transaction); },
       [](const StartGeneration&) { return false; },
       [&](const EnableEntryCount&) { return transaction.format != TransactionFormat::version_1; },
       [](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, SetFrozen, ChangeRegistry> auto&) {
@@ -116,7 +120,7 @@ std::optional<SkipReason> check_registry_change(const ChangeRegistry& change, co
 
 /// `posting` has the index `posting_index`, all earlier ones apply, and its debited account exists.
 Outcome evaluate_posting(const Transaction& transaction, const Posting& posting, size_t posting_index,
-                         const StateReader& state) {
+                         const TransitionContext& context, const StateReader& state) {
   const AccountRecord* debited = posting.debited_account ? state.find_account(*posting.debited_account) : nullptr;
   const AccountRecord* credited = posting.credited_account ? state.find_account(*posting.credited_account) : nullptr;
   if (credited == nullptr && (posting.credited_account || debited == nullptr)) return Outcome::unknown_recipient;
@@ -146,20 +150,28 @@ Outcome evaluate_posting(const Transaction& transaction, const Posting& posting,
   if (debited->has_reservations) [[unlikely]] {
     balance -= get_withheld_amount(transaction.operation, *posting.debited_account, *debited, state);
   }
-  return balance < posting.amount ? Outcome::insufficient_funds : Outcome::applied;
+  if (balance < posting.amount) return Outcome::insufficient_funds;
+  if (debited->has_controls && exceeds_hot_key_limit(transaction, *posting.debited_account, *debited, context, state))
+      [[unlikely]] {
+    return Outcome::hot_key_limit_reached;
+  }
+  return Outcome::applied;
 }
 
-Outcome evaluate_postings(const Transaction& transaction, const StateReader& state) {
+Outcome evaluate_postings(const Transaction& transaction, const TransitionContext& context, const StateReader& state) {
   for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) {
     const AccountRecord* cosigner = state.find_account(cosignature.account_id);
     if (cosigner == nullptr) return Outcome::unknown_account;
-    if (state.get_key(cosignature.account_id) != cosignature.public_key) return Outcome::wrong_cosigner_key;
+    const Authority authority = get_authority(transaction, cosignature.account_id, cosignature.public_key,
+                                              state.get_key(cosignature.account_id),
+                                              state.controls.get_controls(cosignature.account_id, *cosigner));
+    if (authority == Authority::none) return Outcome::wrong_cosigner_key;
     if (const auto failure = check_cosigner_ids(transaction, cosignature, *cosigner, state)) return *failure;
   }
   Outcome outcome = Outcome::applied;
   size_t posting_index = 0;
   visit_postings(transaction.sender, transaction.operation, [&](const Posting& posting) {
-    if (outcome == Outcome::applied) outcome = evaluate_posting(transaction, posting, posting_index++, state);
+    if (outcome == Outcome::applied) outcome = evaluate_posting(transaction, posting, posting_index++, context, state);
   });
   return outcome;
 }
@@ -208,6 +220,7 @@ bool reads_registry(const Transaction& transaction) {
       transaction.operation,
       [](const OneOf<OpenAccount, Issue, Redeem, SetFrozen, ChangeRegistry, StartGeneration> auto&) { return true; },
       [](const IdMaintenance auto&) { return false; }, [](const ReservationKind auto&) { return false; },
+      [](const ControlKind auto&) { return true; },
       [](const OneOf<Transfer, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer> auto&) {
         return false;
       });
@@ -230,9 +243,10 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
     return SkipReason::wrong_generation;
   }
   if (is_expired(transaction, context)) return SkipReason::expired;
-  if (transaction.public_key != state.get_key(transaction.sender) &&
-      find_kind<ExpireReservation>(transaction.operation) == nullptr) {
-    return SkipReason::wrong_key;
+  if (const PublicKey& key = state.get_key(transaction.sender); transaction.public_key != key || sender.has_controls)
+      [[unlikely]] {
+    const OptionalControls& controls = state.controls.get_controls(transaction.sender, sender);
+    if (!is_sender_authorized(transaction, key, controls)) return SkipReason::wrong_key;
   }
   if (const auto reason = check_mode(sender.get_mode(), transaction.format, transaction.payment)) return reason;
   if (!has_valid_fields(transaction, context, sender, state)) return SkipReason::invalid_fields;
@@ -249,7 +263,8 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
                      SetFrozen, StartGeneration, Reserve, CaptureReservation, VoidReservation> auto&) {
         return std::optional<SkipReason>();
       },
-      [](const IdMaintenance auto&) { return std::optional<SkipReason>(); });
+      [](const IdMaintenance auto&) { return std::optional<SkipReason>(); },
+      [](const ControlKind auto&) { return std::optional<SkipReason>(); });
 }
 
 [[gnu::flatten]] ExecutionResult evaluate_transaction(const Transaction& transaction, const TransitionContext& context,
@@ -257,21 +272,32 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
   if (const auto reason = find_skip_reason(transaction, context, state)) return *reason;
   return visit_operation(
       transaction.operation,
-      [&](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return evaluate_postings(transaction, state); },
+      [&](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) {
+        return evaluate_postings(transaction, context, state);
+      },
       [&](const Reserve& reserve) {
         const Posting posting{transaction.sender, reserve.recipient, reserve.amount, reserve.currency};
-        const Outcome outcome = evaluate_posting(transaction, posting, 0, state);
+        const Outcome outcome = evaluate_posting(transaction, posting, 0, context, state);
         return outcome == Outcome::applied ? evaluate_reserve(transaction.sender, reserve, state) : outcome;
       },
       [&](const OneOf<CaptureReservation, VoidReservation> auto&) {
         const Outcome outcome = evaluate_resolution(transaction, context, state);
-        return outcome == Outcome::applied ? evaluate_postings(transaction, state) : outcome;
+        return outcome == Outcome::applied ? evaluate_postings(transaction, context, state) : outcome;
       },
       [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
+      [&](const OpenRecoverableAccount& opening) {
+        const Outcome outcome =
+            evaluate_opening(transaction.sender, {opening.owner_key, opening.currency}, context, state);
+        return outcome == Outcome::applied ? evaluate_recovery_policy(opening.policy, state) : outcome;
+      },
+      [&](const SetRecovery& change) {
+        return change.policy ? evaluate_recovery_policy(*change.policy, state) : Outcome::applied;
+      },
+      [&](const RecoveryStep auto&) { return evaluate_recovery_step(transaction, context, state); },
       [&](const SetFrozen& freezing) { return evaluate_freezing(transaction.sender, freezing, state); },
       [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context, state.registry); },
       [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ImportIds, StartGeneration,
-                     EnableEntryCount, ExpireReservation> auto&) { return Outcome::applied; },
+                     EnableEntryCount, ExpireReservation, SetSigners> auto&) { return Outcome::applied; },
       [](const AbortAttempt&) { return Outcome::aborted; }, [](const CancelId&) { return Outcome::cancelled; },
       [&](const BeginImport&) { return evaluate_mode_change(transaction.sender, AccountMode::importing, state); },
       [&](const EnableIds&) { return evaluate_mode_change(transaction.sender, AccountMode::ids, state); });
@@ -285,7 +311,7 @@ uint64_t derive_salt(const Transaction& transaction, const BlockDescriptor& desc
 
 AccountRecord make_opened_record(const Transaction& transaction, const BlockDescriptor& descriptor,
                                  AccountId account_id) {
-  const auto& opening = std::get<OpenAccount>(transaction.operation);
+  const OpenAccount opening = find_opening(transaction.operation).value();
   const bool has_salt = descriptor.rules_version != RulesVersion::version_1;
   AccountRecord record{.currency = opening.currency,
                        .salt = has_salt ? derive_salt(transaction, descriptor, account_id) : 0};

@@ -7,6 +7,7 @@
 
 #include "ledger/attempt.hpp"
 #include "ledger/block.hpp"
+#include "ledger/control_table.hpp"
 #include "ledger/effects.hpp"
 #include "ledger/nonce_table.hpp"
 #include "ledger/reservation_table.hpp"
@@ -23,6 +24,7 @@ struct StateReader {
   const NonceTable& nonce_table;
   const Registry& registry;
   const ReservationTable& reservations;
+  const ControlTable& controls;
   std::function<AttemptState(AccountId, const PaymentAttempt&)> get_attempt_state;
 
   /// Like find_record, but also returns null for a placeholder.
@@ -69,14 +71,23 @@ ExecutionResult evaluate_transaction(const Transaction& transaction, const Trans
 /// Returns a value that only those who see both `transaction` and `descriptor` can compute.
 uint64_t derive_salt(const Transaction& transaction, const BlockDescriptor& descriptor, AccountId account_id);
 
-/// Returns the sender's key after `transaction`, or null unless `outcome` changes it.
-inline const PublicKey* find_rotated_key(const Transaction& transaction, Outcome outcome) {
-  const auto* rotation = std::get_if<RotateKey>(&transaction.operation);
-  return rotation != nullptr && outcome == Outcome::applied ? &rotation->new_key : nullptr;
+struct RotatedKey {
+  AccountId account_id = 0;
+  const PublicKey& new_key;
+};
+
+/// Returns nothing unless `transaction` replaces a key when it has `outcome`.
+inline std::optional<RotatedKey> find_rotated_key(const Transaction& transaction, Outcome outcome) {
+  const Operation& operation = transaction.operation;
+  if (std::holds_alternative<Transfer>(operation) || outcome != Outcome::applied) return std::nullopt;
+  if (const auto* rotation = find_kind<RotateKey>(operation)) return {{transaction.sender, rotation->new_key}};
+  if (const auto* change = find_kind<SetSigners>(operation)) return {{transaction.sender, change->new_key}};
+  if (const auto* step = find_kind<CompleteRecovery>(operation)) return {{step->account_id, step->new_key}};
+  return std::nullopt;
 }
 
-inline const PublicKey& get_opened_key(const Transaction& transaction) {
-  return std::get<OpenAccount>(transaction.operation).owner_key;
+inline PublicKey get_opened_key(const Transaction& transaction) {
+  return find_opening(transaction.operation).value().owner_key;
 }
 
 AccountRecord make_opened_record(const Transaction& transaction, const BlockDescriptor& descriptor,

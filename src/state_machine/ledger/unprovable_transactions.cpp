@@ -8,10 +8,18 @@ namespace proofledger {
 
 bool assigns_unusable_key(const Operation& operation) {
   return visit_operation(
-      operation, [](const OpenAccount& opening) { return !is_valid_public_key(opening.owner_key); },
-      [](const RotateKey& rotation) { return !is_valid_public_key(rotation.new_key); },
+      operation,
+      [](const OneOf<OpenAccount, OpenRecoverableAccount> auto& opening) {
+        return !is_valid_public_key(opening.owner_key);
+      },
+      [](const OneOf<RotateKey, RequestRecovery, CompleteRecovery> auto& kind) {
+        return !is_valid_public_key(kind.new_key);
+      },
+      [](const SetSigners& change) {
+        return !is_valid_public_key(change.new_key) || !std::ranges::all_of(change.policy.keys, is_valid_public_key);
+      },
       [](const OneOf<Transfer, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem, SetFrozen,
-                     ChangeRegistry, StartGeneration> auto&) { return false; },
+                     ChangeRegistry, StartGeneration, SetRecovery, CancelRecovery> auto&) { return false; },
       [](const IdMaintenance auto&) { return false; }, [](const ReservationKind auto&) { return false; });
 }
 

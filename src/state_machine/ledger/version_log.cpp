@@ -18,7 +18,7 @@ VersionLog::VersionLog(FlatArray<AccountRecord>& records, NonceTable& nonce_tabl
 }
 
 void VersionLog::reserve_versions(size_t version_count) {
-  PROOFLEDGER_ASSERT(version_count <= INT32_MAX / 2, "version_count {} exceeds the index range", version_count);
+  PROOFLEDGER_ASSERT(version_count <= INT32_MAX / 4, "version_count {} exceeds the index range", version_count);
   while (versions_.size() < version_count) {
     free_indexes_.push_back(static_cast<uint32_t>(versions_.size()));
     versions_.push_back({});
@@ -59,7 +59,7 @@ void VersionLog::add_version(AccountId account_id) {
                    .height = open_height_ & height_mask,
                    .has_nonce_set = record.has_nonce_set,
                    .opposite_index = oldest_index};
-  record.store_value = index & (INT32_MAX / 2);
+  record.store_value = index & (INT32_MAX / 4);
 }
 
 void VersionLog::revert_transactions(Height height, size_t count) {

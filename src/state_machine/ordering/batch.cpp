@@ -24,7 +24,7 @@ size_t count_governance_changes(std::span<const Transaction> transactions) {
 uint64_t sum_memory_weights(std::span<const Transaction> transactions) {
   uint64_t weight = 0;
   for (const Transaction& transaction : transactions) {
-    weight += get_weight(transaction.operation);
+    weight += get_weight(transaction);
     if (const auto* salting = find_kind<SaltAccounts>(transaction.operation)) {
       weight += std::min(salting->last_account - salting->first_account, salted_account_count_max) /
                 salted_accounts_per_transfer;

@@ -17,7 +17,7 @@ Lane::Lane(const Runtime& runtime, Options options)
 
 void Lane::append(std::span<const Transaction> transactions) {
   for (const Transaction& transaction : transactions) {
-    const uint32_t weight = get_weight(transaction.operation);
+    const uint32_t weight = get_weight(transaction);
     // A change has a batch of its own, because holders may drop that batch.
     const bool is_change = is_governance_change(transaction.operation);
     if ((is_change && !unsealed_.empty()) || unsealed_weight_ + weight > batch_transaction_count_max) seal();

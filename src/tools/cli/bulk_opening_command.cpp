@@ -1,4 +1,5 @@
 #include "cli/commands.hpp"
+#include "cli/control_options.hpp"
 #include "cli/invalid_rows.hpp"
 #include "cli/key_options.hpp"
 #include "cli/payout_input_options.hpp"
@@ -15,6 +16,7 @@ struct BulkOpeningOptions {
   std::filesystem::path file;
   ProfileOptions format;
   std::filesystem::path results_file;
+  RecoveryOptions recovery;
   bool retries_failed_rows = false;
   bool is_dry_run = false;
 };
@@ -28,7 +30,7 @@ Status check_registrar(const WalletSession& session, const Registry& registry) {
 Result<CommandOutput> open_rows(const BulkOpeningOptions& options, const Payer& registrar, std::span<OpeningRow> rows) {
   Status status = [&] {
     ProgressBar progress_bar(rows.size());
-    return open_wallets(registrar, rows, options.retries_failed_rows,
+    return open_wallets(registrar, rows, options.recovery.make_policy(), options.retries_failed_rows,
                         [&](uint32_t count) { progress_bar.show_count(count); });
   }();
   if (Status written = write_opening_results(options.results_file, rows); !written) status = std::move(written);
@@ -91,6 +93,7 @@ void add_bulk_opening_command(CommandLine& command_line, CLI::App& wallet_group)
                      "The registrar that signs; wallet 0 in a development cluster");
   add_signing_options(command, options->registrar);
   command.add_option("--results", options->results_file, "Each row's outcome and new address")->type_name("CSV");
+  add_recovery_options(command, options->recovery);
   command.add_flag("--retry-failed", options->retries_failed_rows, "Repeat the rows that failed in an earlier run");
   command.add_flag("--dry-run", options->is_dry_run, "Check the file; send and write nothing");
   add_column_options(command, options->format, "id, public_key or currency");

@@ -45,8 +45,8 @@ CommandLine::CommandLine() : root_("Clusters, payments, benchmarks and audits of
   root_.set_version_flag("--version", fmt::format("proofledger {}", get_version()));
 }
 
-CLI::App& CommandLine::add_group(const std::string& name, const std::string& description) {
-  CLI::App& group = *root_.add_subcommand(name, description)->require_subcommand(1);
+CLI::App& CommandLine::add_group(CLI::App& parent, const std::string& name, const std::string& description) {
+  CLI::App& group = *parent.add_subcommand(name, description)->require_subcommand(1);
   group.add_flag(json_flag, json_flag_description);
   return group;
 }

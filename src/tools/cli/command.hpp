@@ -35,7 +35,10 @@ class CommandLine {
 
   CLI::App& get_root() { return root_; }
   /// Adds a command that only contains other commands, such as "cluster".
-  CLI::App& add_group(const std::string& name, const std::string& description);
+  CLI::App& add_group(const std::string& name, const std::string& description) {
+    return add_group(root_, name, description);
+  }
+  static CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string& description);
   /// Adds a command with the flag --json, and returns it so that the caller adds the other options.
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                         CommandAction action);

@@ -29,6 +29,8 @@ void add_key_commands(CommandLine& command_line);
 void add_wallet_commands(CommandLine& command_line);
 void add_bulk_opening_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_entry_count_command(CommandLine& command_line, CLI::App& wallet_group);
+void add_key_recovery_commands(CommandLine& command_line, CLI::App& wallet_group);
+void add_signer_commands(CommandLine& command_line, CLI::App& wallet_group);
 void add_statement_command(CommandLine& command_line, CLI::App& wallet_group);
 void add_payment_key_commands(CommandLine& command_line, CLI::App& wallet_group);
 void add_import_command(CommandLine& command_line, CLI::App& wallet_group);

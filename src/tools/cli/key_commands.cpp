@@ -40,6 +40,8 @@ Result<CommandOutput> run_rotation(const RotationOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(session);
   PROOFLEDGER_RETURN_IF_ERROR(
       session->wallet.prove_current_account().map([&](const FinalAccount& state) { session->state = state; }));
+  if (find_signers(session->state.account.controls) != nullptr)
+    return make_error(usage_error_code, "wallet {} has signers; see \"wallet signers set\"", options.wallet.account_id);
   const Status key_status = session->wallet.check_key(session->state.account);
   const bool has_new_key_file = std::filesystem::exists(options.new_key_file);
   if (!has_new_key_file) PROOFLEDGER_RETURN_IF_ERROR(key_status);

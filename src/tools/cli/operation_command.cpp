@@ -174,7 +174,7 @@ class OperationRun {
     const Result<FinalAccount> state = connection_.prove_account(account_id);
     PROOFLEDGER_RETURN_IF_ERROR(state);
     const auto is_account_key = [&](const KeySeed& seed) {
-      return SigningKey(seed).get_public_key() == state->account.key;
+      return state->account.accepts_key(SigningKey(seed).get_public_key());
     };
     for (const std::filesystem::path& path : options_.key_files) {
       Result<KeySeed> seed = read_key_file(path);
@@ -182,6 +182,8 @@ class OperationRun {
     }
     Result<KeySeed> seed = load_wallet_key({.connection = options_.wallet.connection, .account_id = account_id});
     if (seed && is_account_key(*seed)) return seed;
+    if (find_signers(state->account.controls) != nullptr)
+      return make_error("wrong_key", "no --key-file is a signer or the hot key of wallet {}", account_id);
     return make_error("wrong_key",
                       "no --key-file has the public key {} of wallet {}; to sign on separate machines, use --draft",
                       format_public_key(state->account.key), account_id);

@@ -2,8 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
-#include "cli/key_options.hpp"
-#include "cli/submission_report.hpp"
+#include "cli/operation_command.hpp"
 #include "ledger/attempt.hpp"
 
 namespace proofledger {
@@ -14,10 +13,17 @@ struct KeyCommandOptions {
   KeyOptions key;
   uint16_t attempt = 0;
   std::filesystem::path receipt_file;
+  std::filesystem::path draft_file;
 };
 
 /// `operation` is an AbortAttempt or a CancelId.
 Result<CommandOutput> run_key_operation(KeyCommandOptions options, const Operation& operation) {
+  if (!options.draft_file.empty()) {
+    return connect_wallets(options.wallet).and_then([&](const WalletConnection& connection) {
+      return run_operation({.wallet = options.wallet, .key = options.key, .draft_file = options.draft_file}, connection,
+                           {options.wallet.account_id, operation});
+    });
+  }
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file));
   const Result<KeySeed> seed = load_wallet_key(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
@@ -83,7 +89,10 @@ void add_payment_key_commands(CommandLine& command_line, CLI::App& wallet_group)
       ->transform(make_decimal_range(0, attempt_max))
       ->type_name("N");
   add_key_command(command_line, wallet_group, "cancel", "Make sure that an idempotency key never pays", options,
-                  CancelId());
+                  CancelId())
+      .add_option("--draft", options->draft_file, "Send nothing, and write a file for the wallet's signers")
+      ->excludes("--receipt")
+      ->type_name("FILE");
   CLI::App& enabling = command_line.add_command(
       wallet_group, "enable-ids",
       "Let a wallet of an earlier version use idempotency keys, if nothing that it paid can be sent again with one",

@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/invalid_rows.hpp"
+#include "cli/payout_approvals.hpp"
 #include "cli/payout_input_options.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/time_text.hpp"
@@ -36,17 +37,19 @@ struct PayoutCommandOptions {
   PayoutOptions payout;
   std::filesystem::path status_report_file;
   bool ignores_execution_date = false;
+  ApprovalOptions approval;
 };
 
 /// CLI11 would also require them of the subcommand add-ids.
 Status check_required_options(const CLI::App& command, const std::filesystem::path& file) {
   std::vector<std::string> names{"file", "--from", "--currency", "--count", "--total", "--results"};
+  const bool is_approval = command.get_name() == "approve";
   if (detect_file_kind(file) == FileKind::xml) {
     names = {"--from", "--results"};
-  } else if (command.count("--status-report") != 0) {
+  } else if (!is_approval && command.count("--status-report") != 0) {
     return make_error(usage_error_code, "--status-report answers a pain.001, but {} is no XML file", file.string());
   }
-  if (command.count("--dry-run") != 0) names.pop_back();
+  if (is_approval || command.count("--dry-run") != 0) names.pop_back();
   std::erase_if(names, [&](const std::string& name) { return command.count(name) != 0; });
   if (names.empty()) return {};
   return make_error(usage_error_code,
@@ -163,11 +166,12 @@ PayoutTotals add_totals(const WalletSession& session, const PayoutFile& file, co
   return totals;
 }
 
-Status run_payout(const PayoutCommandOptions& command_options, const WalletSession& session, const Payer& payer,
+Status run_payout(const PayoutCommandOptions& command_options, const WalletSession& session, PayerOptions payer_options,
                   PayoutFile& file, RowErrors& errors, boost::json::object& summary) {
   const PayoutOptions& options = command_options.payout;
+  const Payer reader(*session.client, session.wallet.get_id());
   const Result<PayoutPlan> plan = plan_payout(
-      make_current_lookup(payer, session.state.height, session.wallet.get_timeout()), file, options, errors);
+      make_current_lookup(reader, session.state.height, session.wallet.get_timeout()), file, options, errors);
   PROOFLEDGER_RETURN_IF_ERROR(plan);
   if (command_options.is_dry_run) {
     add_totals(session, file, *plan, summary);
@@ -179,8 +183,15 @@ Status run_payout(const PayoutCommandOptions& command_options, const WalletSessi
       return check_execution_date(command_options, file, *plan);
     });
   }
+  const ApprovalOptions& approval = command_options.approval;
+  const KeySeed& key_seed = payer_options.key_seed.value();
+  if (approval.output_file) return write_approval(approval, session, key_seed, file, *plan, summary);
   PROOFLEDGER_RETURN_IF_ERROR(check_execution_date(command_options, file, *plan));
   PROOFLEDGER_RETURN_IF_ERROR(check_funds(session, plan->due_amount));
+  PROOFLEDGER_RETURN_IF_ERROR(load_approvals(approval, session, key_seed, file, *plan).map([&](ApprovalSource source) {
+    payer_options.approval_source = std::move(source);
+  }));
+  const Payer payer(*session.client, session.wallet.get_id(), std::move(payer_options));
   PROOFLEDGER_RETURN_IF_ERROR(cancel_removed_rows(payer, *plan));
   if (plan->due_row_count != 0 && is_replaceable_file(options.results_file))
     PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.results_file, file));
@@ -204,7 +215,7 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   const Result<PayoutProfile> profile = options.input.load_profile();
   PROOFLEDGER_RETURN_IF_ERROR(profile);
   const PayoutOptions& payout = options.payout;
-  if (!options.is_dry_run || !payout.results_file.empty())
+  if ((!options.is_dry_run && !options.approval.output_file) || !payout.results_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(
         check_output_file(payout.results_file, {options.input.file, options.input.profile_file}));
   if (const std::filesystem::path& report_file = options.status_report_file; !report_file.empty()) {
@@ -234,8 +245,7 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   boost::json::object summary{{"row_count", file->options.row_count},
                               {"total_amount", session->format_amount(file->options.total_amount)},
                               {"currency", get_currency_code(session->state.currency)}};
-  const Payer payer(*session->client, session->wallet.get_id(), payer_options);
-  const Status status = run_payout(options, *session, payer, *file, errors, summary);
+  const Status status = run_payout(options, *session, payer_options, *file, errors, summary);
   return status ? CommandOutput{.json = std::move(summary)}
                 : report_invalid_rows(std::move(summary), status.error(), errors);
 }
@@ -268,10 +278,42 @@ void add_run_options(CLI::App& command, PayoutOptions& options) {
   command.add_option("--results", options.results_file, "Required. Each row's outcome; keep it for a repetition")
       ->type_name("CSV");
   command.add_flag("--resume", options.resumes, "Accept paid rows that the results file lacks");
-  command.add_flag("--retry-failed", options.retries_failed_rows,
-                   "Pay the unchanged rows that failed in an earlier run");
-  command.add_flag("--correct-failed", options.corrects_failed_rows, "Pay the failed rows that were edited since");
   command.add_flag("--cancel-missing", options.cancels_removed_rows, "Cancel the unpaid rows that were removed since");
+}
+
+/// Adds the options that determine the due rows, and the wallet's key.
+void add_file_options(CLI::App& command, PayoutCommandOptions& options) {
+  add_input_options(command, options.input,
+                    "Required. A pain.001, which needs no --currency, --count or --total; or CSV or xlsx with the "
+                    "columns id, recipient and amount, and optionally reference and currency");
+  add_wallet_options(command, options.wallet, "--from", "Required. Sender's id or address");
+  command.get_option("--from")->required(false);
+  add_signing_options(command, options.wallet);
+  command.add_option("--currency", options.currency, "Required. The currency of all amounts")->type_name("CODE");
+  command.add_option("--count", options.row_count, "Required. The number of rows, paid ones included")
+      ->transform(make_decimal_range(1, payout_row_count_max))
+      ->type_name("N");
+  command.add_option("--total", options.total, "Required. The sum of their amounts, such as 1234567.89")
+      ->type_name("DECIMAL");
+  command.add_flag("--retry-failed", options.payout.retries_failed_rows,
+                   "Pay the unchanged rows that failed in an earlier run");
+  command.add_flag("--correct-failed", options.payout.corrects_failed_rows,
+                   "Pay the failed rows that were edited since");
+  add_format_options(command, options.input.profile);
+}
+
+void add_approve_command(CommandLine& command_line, CLI::App& parent) {
+  const auto options = std::make_shared<PayoutCommandOptions>();
+  // The run that pays has the results file, and compares it with the ledger.
+  options->payout.resumes = true;
+  CLI::App& command = command_line.add_command(
+      parent, "approve", "As one of the wallet's signers, approve the unpaid rows", [options, &parent] {
+        return check_required_options(*parent.get_subcommand("approve"), options->input.file).and_then([&] {
+          return run_payout_command(*options);
+        });
+      });
+  add_file_options(command, *options);
+  add_approval_output_options(command, options->approval);
 }
 
 void add_add_ids_command(CommandLine& command_line, CLI::App& parent) {
@@ -297,25 +339,15 @@ void add_payout_command(CommandLine& command_line) {
           return run_payout_command(*options);
         });
       });
-  add_input_options(command, options->input,
-                    "Required. A pain.001, which needs no --currency, --count or --total; or CSV or xlsx with the "
-                    "columns id, recipient and amount, and optionally reference and currency");
-  add_wallet_options(command, options->wallet, "--from", "Required. Sender's id or address");
-  command.get_option("--from")->required(false);
-  add_signing_options(command, options->wallet);
-  command.add_option("--currency", options->currency, "Required. The currency of all amounts")->type_name("CODE");
-  command.add_option("--count", options->row_count, "Required. The number of rows, paid ones included")
-      ->transform(make_decimal_range(1, payout_row_count_max))
-      ->type_name("N");
-  command.add_option("--total", options->total, "Required. The sum of their amounts, such as 1234567.89")
-      ->type_name("DECIMAL");
+  add_file_options(command, *options);
   command.add_flag("--dry-run", options->is_dry_run, "Check the file, its ids and the funds; send and write nothing");
   add_run_options(command, options->payout);
   command
       .add_option("--status-report", options->status_report_file, "Also write the outcomes of a pain.001 as pain.002")
       ->type_name("XML");
   command.add_flag("--ignore-execution-date", options->ignores_execution_date, "Pay a pain.001 before its ReqdExctnDt");
-  add_format_options(command, options->input.profile);
+  add_approval_input_option(command, options->approval);
+  add_approve_command(command_line, command);
   add_add_ids_command(command_line, command);
 }
 

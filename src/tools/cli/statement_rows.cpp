@@ -47,7 +47,8 @@ std::string format_counterparties(const OutcomeEntry& entry, AccountId account_i
   }
   // An issuer or a compliance authority and the wallet that it acts on are each other's counterparty.
   if (account_ids.empty() && account_id != entry.record.sender) return std::to_string(entry.record.sender);
-  if (account_ids.empty() && find_reference(entry.operation)) {
+  if (account_ids.empty() && (find_reference(entry.operation) || find_recovery_policy(entry.operation) != nullptr ||
+                              find_controlled_account({.operation = entry.operation}))) {
     visit_named_accounts({.sender = account_id, .operation = entry.operation}, [&](AccountId named_id) {
       if (named_id != account_id) account_ids.insert(named_id);
     });

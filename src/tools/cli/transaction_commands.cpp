@@ -8,6 +8,7 @@
 #include "client/payment.hpp"
 #include "files/directory_lock.hpp"
 #include "governance/signed_file.hpp"
+#include "ledger/authority.hpp"
 
 namespace proofledger {
 namespace {
@@ -22,6 +23,7 @@ struct DraftOptions {
   std::string expected_digest;
   std::optional<Nonce> expected_nonce;
   KeyOptions key;
+  std::string expected_kind;
   bool omits_key = false;
   bool is_offline = false;
 };
@@ -29,17 +31,22 @@ struct DraftOptions {
 /// Replaces each signer's public key that is provably not that of its wallet, which removes signatures.
 Status remove_foreign_signatures(TransactionDraft& draft, const WalletConnection& connection) {
   for (const auto& [account_id, key] : draft.list_signer_keys()) {
-    const Result<std::optional<PublicKey>> account_key = find_readable_key(connection, account_id);
-    PROOFLEDGER_RETURN_IF_ERROR(account_key);
-    if (account_key->value_or(key) == key) continue;
+    const Result<std::optional<FinalAccount>> readable = connection.find_readable_account(account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(readable);
+    if (!*readable || (*readable)->account.accepts_key(key)) continue;
     const Result<FinalAccount> state = connection.make_wallet(account_id).prove_current_account();
     PROOFLEDGER_RETURN_IF_ERROR(state);
-    if (state->account.key == key) continue;
+    if (state->account.accepts_key(key)) continue;
     print_progress(fmt::format("ignoring a signature by {}, which is not the key of wallet {}", format_public_key(key),
                                account_id));
     draft.set_public_key(account_id, state->account.key);
   }
   return {};
+}
+
+/// A counterparty must not pass off a change of signers, a recovery or a cancellation as a payment.
+bool needs_kind_option(const Transaction& transaction) {
+  return find_controlled_account(transaction) || find_kind<CancelId>(transaction.operation) != nullptr;
 }
 
 /// Checks the signers' keys unless `connection` is null.
@@ -55,7 +62,7 @@ Result<TransactionDraft> load_draft(const DraftOptions& options, const WalletCon
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   // A counterparty must not pass off a key rotation as a payment.
   if (const Operation& operation = draft->transaction.operation;
-      !find_reference(operation) && !find_resolution(operation)) {
+      !find_reference(operation) && !find_resolution(operation) && !needs_kind_option(draft->transaction)) {
     return make_error("draft_invalid", "no command drafts the kind {}", operation_kind_names.at(operation.index()));
   }
   const std::string digest = format_hex(draft->compute_digest());
@@ -147,15 +154,48 @@ Status apply_signer_key(const DraftOptions& options, const WalletConnection* con
       draft.transaction.payment.value().attempt, payment.value().attempt);
 }
 
-Result<CommandOutput> run_sign(const DraftOptions& options) {
+Status check_kind(const DraftOptions& options, const Transaction& transaction) {
+  const std::string_view kind = operation_kind_names.at(transaction.operation.index());
+  if (options.expected_kind == kind || (options.expected_kind.empty() && !needs_kind_option(transaction))) return {};
+  if (!options.expected_kind.empty())
+    return make_error("draft_mismatch", "the kind is {}, expected --kind {}", kind, options.expected_kind);
+  return make_error("draft_mismatch", "the draft is no payment; review it, and confirm with --kind {}", kind);
+}
+
+/// Fails unless the consent of `key` has an effect for the signer's wallet, which is `account`.
+Status check_consent(const DraftOptions& options, const Transaction& transaction, const PublicKey& key,
+                     const Account& account, bool is_approval) {
+  const AccountId account_id = options.signer.account_id;
+  const SignerState* signers = find_signers(account.controls);
+  if (is_approval) {
+    if (signers != nullptr && std::ranges::binary_search(signers->policy.keys, key)) return {};
+    return make_error("wrong_key", "{} is no signer of wallet {}", format_public_key(key), account_id);
+  }
+  if (signers == nullptr) return {};
+  Transaction candidate = transaction;
+  candidate.public_key = key;
+  if (account_id == transaction.sender ? is_sender_authorized(candidate, account.key, account.controls)
+                                       : is_signer_authorized(transaction, account_id, key, account)) {
+    return {};
+  }
+  return make_error("signature_missing",
+                    "wallet {} needs {} signers: all but the last run \"transaction approve\" before this command",
+                    account_id, signers->policy.threshold);
+}
+
+/// Adds an approval if `is_approval`, and otherwise the wallet's signature.
+Result<CommandOutput> add_consent(const DraftOptions& options, bool is_approval) {
   const AccountId account_id = options.signer.account_id;
   const Result<KeySeed> seed = load_wallet_key(options.signer);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
+  const SigningKey key(*seed);
+  std::optional<Account> account;
   if (!options.is_offline) {
     const Result<WalletSession> session = open_signing_wallet(options.signer);
     PROOFLEDGER_RETURN_IF_ERROR(session);
     if (options.key.idempotency_key && session->state.account.mode != AccountMode::ids)
       return tl::unexpected(make_import_error(account_id));
+    account = session->state.account;
   }
   const auto connection = connect_unless_offline(options);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
@@ -163,22 +203,29 @@ Result<CommandOutput> run_sign(const DraftOptions& options) {
   const DirectoryLock lock(path.parent_path());
   Result<TransactionDraft> draft = load_draft(options, connection->get());
   PROOFLEDGER_RETURN_IF_ERROR(draft);
+  PROOFLEDGER_RETURN_IF_ERROR(check_kind(options, draft->transaction));
   const auto previous_keys = draft->list_signer_keys();
   if (account_id == draft->transaction.sender || draft->find_cosignature(account_id) != nullptr) {
     PROOFLEDGER_RETURN_IF_ERROR(check_signer_identity(options, *draft));
     PROOFLEDGER_RETURN_IF_ERROR(apply_signer_key(options, connection->get(), *draft));
+    if (account)
+      PROOFLEDGER_RETURN_IF_ERROR(
+          check_consent(options, draft->transaction, key.get_public_key(), *account, is_approval));
   }
-  PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(account_id, SigningKey(*seed)));
+  PROOFLEDGER_RETURN_IF_ERROR(is_approval ? draft->add_approval(account_id, key)
+                                          : draft->add_signature(account_id, key));
   Result<CommandOutput> review = review_transaction(*draft, connection->get());
   PROOFLEDGER_RETURN_IF_ERROR(review);
   replace_text_file(path, format_draft_file(*draft), Durability::synced);
-  if (const std::vector<AccountId> undeclared = draft->list_undeclared_signers(); !undeclared.empty()) {
+  if (const std::vector<AccountId> undeclared = draft->list_undeclared_signers(); !is_approval && !undeclared.empty()) {
     print_progress(
         fmt::format("not signed yet: a signature covers every signer's public key, so repeat this command "
                     "after these wallets have run it: {}",
                     fmt::join(undeclared, ", ")));
   } else if (!std::ranges::includes(draft->list_signer_keys(), previous_keys)) {
-    print_progress("the earlier signatures covered another key of this wallet, so their wallets must sign again");
+    print_progress(
+        "the earlier signatures covered another key or other approvals of this wallet, so their wallets must sign "
+        "again");
   }
   return review;
 }
@@ -256,20 +303,27 @@ void add_transaction_commands(CommandLine& command_line) {
   add_connection_options(review, options->signer.connection);
   review.add_flag("--offline", options->is_offline, offline_description);
 
-  CLI::App& sign = add_command("sign", "Add one wallet's signature", run_sign);
-  add_wallet_options(sign, options->signer);
-  add_signing_options(sign, options->signer);
-  add_key_options(sign, options->key, "The signer's own key for this operation, which then executes once for it");
-  sign.add_flag("--without-idempotency-key", options->omits_key, "Cosign without a key, as a legacy wallet must")
-      ->excludes("--idempotency-key");
-  sign.add_flag("--offline", options->is_offline, offline_description);
+  CLI::App& approve = add_command("approve", "Add the approval of one of a wallet's signers, before any wallet signs",
+                                  [](const DraftOptions& given) { return add_consent(given, /*is_approval=*/true); });
+  CLI::App& sign = add_command("sign", "Add one wallet's signature",
+                               [](const DraftOptions& given) { return add_consent(given, /*is_approval=*/false); });
+  for (CLI::App* command : {&approve, &sign}) {
+    add_wallet_options(*command, options->signer);
+    add_signing_options(*command, options->signer);
+    add_key_options(*command, options->key, "The signer's own key for this operation, which then executes once for it");
+    command->add_flag("--without-idempotency-key", options->omits_key, "Cosign without a key, as a legacy wallet must")
+        ->excludes("--idempotency-key");
+    command->add_option("--kind", options->expected_kind, "Accept only this kind; required for one that is no payment")
+        ->type_name("NAME");
+    command->add_flag("--offline", options->is_offline, offline_description);
+  }
 
   CLI::App& submit =
       add_command("submit", "Send a fully signed draft, and wait for its receipt; a repeat has no effect", run_submit);
   submit.get_option("FILE")->description("The draft")->expected(1);
   add_connection_options(submit, options->signer.connection);
   add_timeout_option(submit, options->signer);
-  for (CLI::App* command : {&sign, &submit}) {
+  for (CLI::App* command : {&approve, &sign, &submit}) {
     command
         ->add_option("--nonce", options->expected_nonce, "Accept only this nonce, and confirm it if an error asks to")
         ->transform(make_decimal_range(0, nonce_max))

@@ -4,10 +4,13 @@
 
 #include "api/batch_json.hpp"
 #include "base/hex.hpp"
+#include "chain/public_key_text.hpp"
+#include "cli/control_options.hpp"
 #include "cli/time_text.hpp"
 #include "client/operation_reference.hpp"
 #include "csv/csv_reader.hpp"
 #include "ledger/amount.hpp"
+#include "ledger/authority.hpp"
 #include "ledger/effects.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
@@ -53,20 +56,20 @@ Result<std::vector<AccountId>> list_unverified_signers(const TransactionDraft& d
                                                        const WalletConnection* connection) {
   std::vector<AccountId> account_ids;
   for (const auto& [account_id, key] : draft.list_signer_keys()) {
-    const Result<std::optional<PublicKey>> account_key =
-        connection == nullptr ? std::nullopt : find_readable_key(*connection, account_id);
-    PROOFLEDGER_RETURN_IF_ERROR(account_key);
-    if (*account_key != key) account_ids.push_back(account_id);
+    const Result<std::optional<FinalAccount>> state =
+        connection == nullptr ? std::nullopt : connection->find_readable_account(account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(state);
+    if (!*state || !is_signer_authorized(draft.transaction, account_id, key, (*state)->account))
+      account_ids.push_back(account_id);
   }
   return account_ids;
 }
 
 }  // namespace
 
-Result<std::optional<PublicKey>> find_readable_key(const WalletConnection& connection, AccountId account_id) {
-  return connection.find_readable_account(account_id).map([](const std::optional<FinalAccount>& state) {
-    return state ? std::optional(state->account.key) : std::nullopt;
-  });
+bool is_signer_authorized(const Transaction& transaction, AccountId account_id, const PublicKey& key,
+                          const Account& account) {
+  return get_authority(transaction, account_id, key, account.key, account.controls) != Authority::none;
 }
 
 bool is_deal(AccountId sender, const Operation& operation) {
@@ -102,6 +105,14 @@ Result<CommandOutput> review_transaction(const TransactionDraft& draft, const Wa
     PROOFLEDGER_RETURN_IF_ERROR(description);
     output.text += fmt::format("- {}\n", *description);
     descriptions.emplace_back(*description);
+  }
+  for (const std::string& line : describe_control_change(transaction.sender, transaction.operation))
+    output.text += fmt::format("- {}\n", line);
+  boost::json::array& approvals = output.json["approvals"].emplace_array();
+  for (const Approval& approval : get_approvals(transaction)) {
+    const std::string key = format_public_key(approval.public_key);
+    output.text += fmt::format("Approved for wallet {} by {}\n", approval.account_id, key);
+    approvals.push_back({{"wallet", approval.account_id}, {"public_key", key}});
   }
   const std::vector<AccountId> missing_signers = draft.list_missing_signers();
   output.text += missing_signers.empty()

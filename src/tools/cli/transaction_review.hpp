@@ -5,8 +5,9 @@
 
 namespace proofledger {
 
-/// Returns the key of an account from a verified proof, or nothing if the token may not read it.
-Result<std::optional<PublicKey>> find_readable_key(const WalletConnection& connection, AccountId account_id);
+/// Returns true if `key`, with the approvals of `transaction`, may pay from `account`, which has `account_id`.
+bool is_signer_authorized(const Transaction& transaction, AccountId account_id, const PublicKey& key,
+                          const Account& account);
 
 /// Describes all that the signers of `draft` agree to. Amounts are in minor units if `connection` is null.
 Result<CommandOutput> review_transaction(const TransactionDraft& draft, const WalletConnection* connection);

@@ -1,5 +1,6 @@
 #include "chain/public_key_text.hpp"
 #include "cli/commands.hpp"
+#include "cli/control_options.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/operation_command.hpp"
 #include "cli/receipt_summary.hpp"
@@ -21,6 +22,7 @@ struct OpeningOptions {
   std::string public_key;
   std::filesystem::path owner_key_file;
   std::string currency;
+  RecoveryOptions recovery;
 };
 
 struct StatusOptions {
@@ -43,9 +45,7 @@ Result<PublicKey> load_owner_key(const OpeningOptions& options) {
   }
   if (options.public_key.empty())
     return make_error(usage_error_code, "either --owner-key-file or --public-key is required");
-  Result<PublicKey> key = parse_public_key(options.public_key);
-  if (key && is_valid_public_key(*key)) return key;
-  return make_error(usage_error_code, "--public-key: {}", key ? "it is no valid Ed25519 key" : key.error().message);
+  return parse_key_option("--public-key", options.public_key);
 }
 
 Result<CurrencyCode> choose_currency(const std::string& code, const Registry& registry, const FinalAccount& registrar) {
@@ -77,6 +77,8 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
                         .sender_mode = state->account.mode,
                         .sender_key = *seed,
                         .failure_message = "no wallet was opened"};
+  if (const auto policy = options.recovery.make_policy())
+    plan.operation = OpenRecoverableAccount{*owner_key, *currency, *policy};
   if (const Status status = connection->make_wallet(plan.sender, *seed).check_key(state->account); !status) {
     plan.refusal = status.error();
   } else if (const Status role = check_opening_role(plan.sender, state->account, answer->proof.registry); !role) {
@@ -118,7 +120,7 @@ Result<CommandOutput> run_balance(const WalletOptions& options) {
   // The two answers may come from different producers.
   const std::optional<Account>& pending = executed->accounts.front();
   const bool is_newer = pending && executed->executed_height > state.height;
-  return CommandOutput{
+  CommandOutput output{
       .json = {{"wallet", options.account_id},
                {"address", format_address(options.account_id)},
                {"currency", get_currency_code(state.currency)},
@@ -133,6 +135,10 @@ Result<CommandOutput> run_balance(const WalletOptions& options) {
                {"mode", get_account_mode_name(state.account.mode)},
                {"next_nonce", std::to_string(state.account.next_nonce)},
                {"nonce_gaps", *nonce_gaps}}};
+  PROOFLEDGER_RETURN_IF_ERROR(add_recovery_members(*session, output.json));
+  if (output.json.contains("recovery_request"))
+    print_progress("the recovery wallet has requested a new key; see \"wallet recovery cancel\"");
+  return output;
 }
 
 /// `summary` has the status `final` if there is a `receipt`.
@@ -226,6 +232,7 @@ void add_opening_command(CommandLine& command_line, CLI::App& group) {
       ->excludes(public_key)
       ->type_name("FILE");
   command.add_option("--currency", options->currency, "ISO 4217 code (default: the registrar's)")->type_name("CODE");
+  add_recovery_options(command, options->recovery);
   add_identity_options(command, options->operation);
 }
 
@@ -267,6 +274,8 @@ void add_wallet_commands(CommandLine& command_line) {
   add_status_command(command_line, group);
   add_statement_command(command_line, group);
   add_entry_count_command(command_line, group);
+  add_key_recovery_commands(command_line, group);
+  add_signer_commands(command_line, group);
   add_payment_key_commands(command_line, group);
   add_import_command(command_line, group);
   add_cancellation_command(command_line, group);

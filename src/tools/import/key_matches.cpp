@@ -20,7 +20,7 @@ std::string describe_match(const std::optional<OriginalTransaction>& original) {
 bool is_payment(const HistoryEntry& entry) {
   bool has_posting = false;
   visit_postings(entry.name.sender, entry.operation, [&](const Posting&) { has_posting = true; });
-  return entry.is_applied() && (has_posting || std::holds_alternative<OpenAccount>(entry.operation));
+  return entry.is_applied() && (has_posting || find_opening(entry.operation));
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ MUTATIONS = [
     Mutation("one-change-per-epoch", "src/state_machine/ledger/segment.cpp",
              "progress.next_membership_hash == chain.membership_hash",
              "true", [make_change_test("FirstChangeOfABlockAppliesAndTheProofBindsIt")]),
-    disable_condition("cosigner-key", TRANSITION, "state.get_key(cosignature.account_id) != cosignature.public_key",
+    disable_condition("cosigner-key", TRANSITION, "authority == Authority::none",
                       [make_atomic_test("NeedsTheKeyOfEveryDebitedAccount")]),
     Mutation("cosigner-list", TRANSITION, "empty() && has_valid_cosigners(transaction)", "empty()",
              [make_atomic_test("NeedsTheKeyOfEveryDebitedAccount")]),

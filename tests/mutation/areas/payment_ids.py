@@ -66,7 +66,7 @@ MUTATIONS = [
     Mutation("id-import-unused", RULES, "return are_unused;", "return true;", WHOLE_IMPORT),
     disable_condition("id-import-reserved", RULES, "!std::ranges::all_of(ids, is_selectable_id, &ImportedId::id)",
                       WHOLE_IMPORT),
-    Mutation("id-reserved", RULES, "return is_selectable_id(id);", "return true;", RESERVED_ID),
+    Mutation("id-reserved", RULES, "> auto&) { return is_selectable_id(id);", "> auto&) { return true;", RESERVED_ID),
     Mutation("id-reserved-enable", RULES, "return id == enable_ids_id;", "return true;", RESERVED_ID),
     Mutation("id-placeholder", DIRECTORY + "transition.hpp", " && record->get_mode() != AccountMode::placeholder", "",
              select_test("Placeholder", "NeitherPaysNorIsPaid")),

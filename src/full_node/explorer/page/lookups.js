@@ -1,6 +1,7 @@
 // Each look-up yields its content in parts, so that a public part stays visible if a later one needs a token.
 
 import { fetchJson, fetchPaymentData, refreshRequest } from "./api.js";
+import { describeAccountControls } from "./controls.js";
 import { createCode, createElement, createFieldList, createLink, createTable } from "./dom.js";
 import { createAccountLink, createOutcome, describeEntry } from "./entries.js";
 import { formatAddress, formatCount, formatName, formatTime, parseAccountId, parseUint64 } from "./format.js";
@@ -81,7 +82,7 @@ export async function* lookUpAccount(accountText = "", fromDate = "", toDate = "
     "Lowest unused nonce": final.next_nonce,
     Registrar: final.is_registrar ? "Yes" : "No",
     Frozen: final.is_frozen ? "Yes" : "No",
-    "Public key": createCode(final.key),
+    ...(await describeAccountControls(final, formatMoney)),
   });
   yield refreshRequest;
   yield* renderStatement(accountId, { fromDate, toDate, text }, cursor, formatMoney);

@@ -1,6 +1,7 @@
 // The look-ups of one transaction: by nonce, by idempotency key, by payment id and by position.
 
 import { fetchPaymentData, refreshRequest } from "./api.js";
+import { describeTransactionControls } from "./controls.js";
 import { createCode, createElement, createFieldList, createLink, createTable } from "./dom.js";
 import { createAccountLink, createBlockLink, createOutcome, describeEntry } from "./entries.js";
 import { formatAddress, formatCount, formatName, parseAccountId, parseUint64 } from "./format.js";
@@ -31,8 +32,12 @@ function createPaymentLink(accountId, id) {
 async function* renderTransaction(entry) {
   const { operation, payment, sender } = entry;
   const { reservation } = operation;
-  const [amountText, reservedText] = await formatAmounts([entry, { ...entry, amount: reservation?.amount }]);
-  const isOpening = entry.kind === "open_account" && entry.outcome === "applied";
+  const [amountText, reservedText, limitText] = await formatAmounts([
+    entry,
+    { ...entry, amount: reservation?.amount },
+    { amount: operation.policy?.hot_key_limit, currencyAccount: sender },
+  ]);
+  const isOpening = operation.owner_key !== undefined && entry.outcome === "applied";
   yield createFieldList({
     Outcome: entry.height === undefined ? undefined : createOutcome(entry.outcome),
     Block: entry.height && createBlockLink(entry.height),
@@ -50,6 +55,7 @@ async function* renderTransaction(entry) {
     "Opened account": isOpening ? createAccountLink(entry.opened_account) : undefined,
     "Cancelled nonces": operation.last_nonce && `${entry.nonce} to ${operation.last_nonce}`,
     "Imported ids": operation.ids && formatCount(operation.ids.length),
+    ...describeTransactionControls(entry, limitText),
     Nonce: entry.nonce,
     "Payment id": payment && createElement("code", "", createPaymentLink(sender, payment.id)),
     Attempt: payment && String(payment.attempt),

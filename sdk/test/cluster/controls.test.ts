@@ -1,0 +1,150 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { after, before, describe, test } from "node:test";
+
+import { createSigner, getApprovalMessage, type Signer } from "../../src/index.js";
+import { launchBrowser, openCheckedPage, saveScreenshot, waitForResult } from "../support/browser.js";
+import { Cluster, waitUntil } from "../support/cluster.js";
+import { getResultCode, readStream } from "../support/wallets.js";
+
+const createKey = () => createSigner(randomBytes(32));
+
+// Each test has its own accounts.
+void describe("signers and key recovery", { concurrency: true }, () => {
+  const cluster = new Cluster();
+  before(() => cluster.start());
+  after(() => cluster.stop());
+
+  const createWallet = (account: number, signer: Signer, ...approvers: Signer[]) =>
+    cluster.createClient().createWallet({ account, signer, approvers });
+
+  /** Two of three signers, and a hot key with a limit of 100.00. */
+  async function setSigners(account: number) {
+    const [alice, bob, carol, hotKey] = [createKey(), createKey(), createKey(), createKey()];
+    const result = await (
+      await cluster.createWallet(account)
+    ).setSigners({
+      idempotencyKey: "signers-1",
+      signers: [alice, bob, carol].map(({ publicKey }) => publicKey),
+      threshold: 2,
+      hotKey: { publicKey: hotKey.publicKey, limit: "100", periodMs: 366 * 86_400_000 },
+    });
+    assert.equal(result.outcome, "applied");
+    return { alice, bob, carol, hotKey };
+  }
+
+  test("two signers pay any amount, and the hot key up to its limit", async () => {
+    const { alice, bob, carol, hotKey } = await setSigners(10);
+    const payment = { idempotencyKey: "invoice-1", recipient: 11, amount: "5000" };
+    assert.equal(await getResultCode(createWallet(10, alice).pay(payment)), "wrong_key");
+    const hotWallet = createWallet(10, hotKey);
+    assert.equal((await hotWallet.pay(payment)).outcome, "hot_key_limit_reached");
+    assert.equal((await hotWallet.pay({ ...payment, idempotencyKey: "invoice-2", amount: "60" })).outcome, "applied");
+    const paid = await createWallet(10, carol, bob).pay({ ...payment, retryFailed: true });
+    assert.deepEqual([paid.outcome, paid.transaction.approvals?.length], ["applied", 1]);
+    assert.equal((await hotWallet.getAccount()).signers?.spent_amount, "6000");
+    const credits = await readStream(await cluster.createScopedClient(11), { account: 11 });
+    assert.equal(credits.length, 2);
+
+    const newKey = createKey();
+    const removal = { idempotencyKey: "signers-2", newKey: newKey.publicKey };
+    assert.equal(await getResultCode(hotWallet.removeSigners(removal)), "wrong_key");
+    assert.equal((await createWallet(10, hotKey, alice, bob).removeSigners(removal)).outcome, "applied");
+    assert.equal((await createWallet(10, newKey).pay({ ...payment, idempotencyKey: "invoice-3" })).outcome, "applied");
+  });
+
+  test("a cosigner's approver can recompute its message", async () => {
+    const { alice, bob } = await setSigners(21);
+    const { chainId } = cluster.createClient();
+    const approver: Signer = {
+      publicKey: bob.publicKey,
+      sign: (_, transaction) => bob.sign(getApprovalMessage(chainId, transaction, 21), transaction),
+    };
+    const result = await (
+      await cluster.createWallet(20)
+    ).payAtomically({
+      idempotencyKey: "deal-1",
+      legs: [{ sender: 21, recipient: 20, amount: "5000" }],
+      cosigners: [{ account: 21, signer: alice, approvers: [approver], idempotencyKey: "purchase-1" }],
+    });
+    assert.equal(result.outcome, "applied");
+  });
+
+  test("the owner finds a request in its stream and cancels it, and a second one completes", async () => {
+    const [oldKey, newKey] = [createKey(), createKey()];
+    const { openedAccount: account = assert.fail() } = await (
+      await cluster.createWallet(0)
+    ).openAccount({
+      idempotencyKey: "customer-1",
+      ownerKey: oldKey.publicKey,
+      currency: "USD",
+      recovery: { account: 30, delayMs: 1000 },
+    });
+    const [owner, agent] = [createWallet(account, oldKey), await cluster.createWallet(30)];
+    const step = { account, newKey: newKey.publicKey };
+    await agent.requestRecovery({ idempotencyKey: "request-1", ...step });
+    const entries = await readStream(cluster.createClient(), { account });
+    assert.deepEqual(
+      entries.map(({ operation }) => operation.kind),
+      ["open_recoverable_account", "request_recovery"],
+    );
+    assert.equal((await owner.getAccount()).recovery?.request?.new_key, Buffer.from(newKey.publicKey).toString("hex"));
+    assert.equal((await owner.cancelRecovery({ idempotencyKey: "cancel-1" })).outcome, "applied");
+    const complete = async () =>
+      (await agent.completeRecovery({ idempotencyKey: "complete-1", retryFailed: true, ...step })).outcome;
+    assert.equal(await complete(), "recovery_not_requested");
+
+    await agent.requestRecovery({ idempotencyKey: "request-2", ...step });
+    await waitUntil(async () => (await complete()) === "applied");
+    const removal = { idempotencyKey: "recovery-1", recovery: null };
+    assert.equal(await getResultCode(owner.setRecovery(removal)), "wrong_key");
+    assert.equal((await createWallet(account, newKey).setRecovery(removal)).outcome, "applied");
+    assert.equal((await owner.getAccount()).recovery, undefined);
+  });
+
+  test("an invalid request sends nothing", async () => {
+    const wallet = await cluster.createWallet(40);
+    const [idempotencyKey, key] = ["invalid", createKey()];
+    const signers = [key.publicKey];
+    const results = [
+      wallet.setSigners({ idempotencyKey, signers, threshold: 2 }),
+      wallet.setSigners({ idempotencyKey, signers: [...signers, ...signers], threshold: 2 }),
+      wallet.setSigners({
+        idempotencyKey,
+        signers,
+        threshold: 1,
+        hotKey: { publicKey: key.publicKey, limit: "1", periodMs: 1 },
+      }),
+      wallet.setRecovery({ idempotencyKey, recovery: { account: 40, delayMs: 1000 } }),
+      wallet.setRecovery({ idempotencyKey, recovery: { account: 41, delayMs: 0.5 } }),
+      wallet.setRecovery({ idempotencyKey } as never),
+    ];
+    assert.deepEqual(
+      await Promise.all(results.map(getResultCode)),
+      results.map(() => "request_invalid"),
+    );
+    assert.throws(() => createWallet(40, key, key, key), { code: "option_invalid" });
+    assert.equal((await wallet.getStatus(idempotencyKey)).status, "unknown");
+  });
+
+  test("the explorer shows the signers, the hot key's payments and a request", async (context) => {
+    await (
+      await cluster.createWallet(50)
+    ).setRecovery({ idempotencyKey: "recovery-1", recovery: { account: 51, delayMs: 60_000 } });
+    const { hotKey } = await setSigners(50);
+    await createWallet(50, hotKey).pay({ idempotencyKey: "invoice-1", recipient: 51, amount: "60" });
+    await (
+      await cluster.createWallet(51)
+    ).requestRecovery({ idempotencyKey: "request-1", account: 50, newKey: createKey().publicKey });
+    const browser = await launchBrowser();
+    const page = await openCheckedPage(browser, context, `${cluster.listUrls()[0]}/#/account/50`);
+    context.after(() => browser.close());
+    await waitForResult(
+      page,
+      /Signers2 of 3.*limit100\.00 USD.*payments60\.00 USD.*60,000 ms and 12 blocks.*unless the owner cancels/,
+    );
+    await saveScreenshot(page, "controls");
+    await page.locator("#result tr", { hasText: "Set signers" }).getByRole("link").first().click();
+    await waitForResult(page, /OperationSet signers.*Signers2 of 3.*limit100\.00 USD/);
+  });
+});
