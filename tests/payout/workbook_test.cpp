@@ -130,6 +130,7 @@ TEST_F(WorkbookTest, IdentifiersAreThoseOfTheCsvExportOrRefused) {
       {make_number_cell("46418", 1), "YYYY-MM", "x-2027-01>"},
       {R"(<c t="d" s="1"><v>2027-01-31T00:00:00</v></c>)", "yyyy-mm-dd", "x-2027-01-31>"},
       {make_number_cell("1.2345678901234568E+17"), "0", "in cell D2 has over 15 digits"},
+      {make_number_cell("46418", 1), "[$-107041E]yyyy-mm-dd", "is a date"},
       {make_number_cell("46418", 1), "mmm-yy", "is a date"},
       {make_number_cell("46418", 2), "0", "is a date"},
       {make_number_cell("42", 1), R"("INV-"0000)", "a formatted number"},

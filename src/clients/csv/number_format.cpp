@@ -93,6 +93,8 @@ NumberFormat parse_number_format(std::string_view code) {
   using enum NumberFormat::Kind;
   FormatSection section = parse_first_section(code);
   const std::string& pattern = section.pattern;
+  // A locale in brackets can select another calendar.
+  if (section.has_date_part && code.find('[') != std::string_view::npos) return {other_date};
   if (section.has_date_part)
     return {pattern == "yyyy-mm-dd" ? iso_date : pattern == "yyyy-mm" ? iso_month : other_date};
   if (code.find_first_not_of('0') == std::string_view::npos)
