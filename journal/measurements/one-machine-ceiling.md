@@ -59,3 +59,24 @@ Waiting for longer lists and the prefetches of admission have no figure of their
 | Admission on other threads | It is half of the protocol thread with four producers, but moving it removes no work, and that thread was at most 62% busy. With 16 producers at 600,000 a second it was 46% busy. With four, it will be the limit near 650,000. |
 | Signing with variable-time tables in the generator | About 2.5 µs with AVX2, calculated. The library would gain a way to leak a key. |
 | Another priority for compactions | They already sync each MiB, and run at a lower priority. No run here was long enough to show a delay. |
+
+## After the cuts in admission, scrubbing and provers
+
+The same type of machine, with AVX2; none with IFMA was idle. `5f5237be` has [cheaper admission and scrubbing](../decisions/ordering/admission-cpu.md). The later version adds the proving changes of `84e6e712`, just before
+they were merged. They alternated, with one run for each load. Only the later version's runs were audited, and passed.
+
+| Offered/s, seconds | Version | Steal time | Busy | Finalized/s during the load | p50 / p99, s | µs a transfer: producers, provers, load |
+|---|---|---|---|---|---|---|
+| 520,000, 20 | `5f5237be` | 0.2% | 87% | 336,000 | 2.4 / 13.8 | 40.8, 25.8, 11.9 |
+| | Later | 0.2% | 86% | 387,000 | 0.9 / 11.5 | 38.3, 16.9, 12.3 |
+| 420,000, 60 | `5f5237be` | 1.5% | 85% | 333,000 | 1.4 / 29.1 | 40.3, 25.4, 13.4 |
+| | Later | 0.4% | 83% | 389,000 | 0.65 / 12.0 | 38.0, 16.0, 12.7 |
+| 350,000, 60 | `5f5237be` | 3.4% | 81% | 326,000 | 0.83 / 12.4 | 39.8, 25.6, 13.2 |
+| | Later | 4.7% | 75% | 339,000 | 0.57 / 6.5 | 40.0, 17.1, 13.2 |
+
+This host was slower than that of the runs in the decision's entry: the provers' unchanged code took 25.6 µs instead of 23.
+
+**What stands in the way.** A transfer takes 68 µs, so 32 fully busy cores would carry 470,000 a second; the goal allows 53, and the floor is 33. Two verifications of each signature and its signing are about 30 of the 68.
+No single thread is the limit: the protocol threads were 65% busy, and the commit threads together 79% of a core.
+
+The machine also built a backlog while only 75 to 86% busy. In the last run it kept up for 30 s, and then the admission credits refused 1.7 million transfers.
