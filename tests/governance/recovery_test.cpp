@@ -151,6 +151,17 @@ TEST_F(ReportedLockTest, HighestBlockThatTheCertificateDoesNotReleaseIsLocked) {
   EXPECT_EQ(parse_edited_draft([&](auto&, auto& recovery) { recovery.locked_block = {keys[1]}; }), "recovery_invalid");
 }
 
+TEST_F(ReportedLockTest, LockOnABlockThatNoHolderListsAsProvableNeedsAcceptance) {
+  report_lock(4, 12, 15);
+  std::vector<StoredBlock>& blocks = states[make_producer_id(1)].holder.stored_blocks.blocks;
+  blocks.push_back({.parent = keys[1], .link = links[1]});
+  EXPECT_THAT(list_warnings(), ElementsAre("block_data_missing"));
+  states[make_producer_id(2)].holder.stored_blocks.blocks.push_back({.parent = keys[0], .link = links[0]});
+  EXPECT_THAT(list_warnings(), IsEmpty());
+  blocks.clear();
+  EXPECT_THAT(list_warnings(), ElementsAre("block_data_missing"));
+}
+
 TEST_F(ReportedLockTest, PreviousCertificateProvesThatABlockIsOrdered) {
   ConsensusState& state = report_lock(4, 12, 13);
   state.previous_certificate = make_order_certificate(19, 13);

@@ -58,6 +58,22 @@ Height find_durable_height(const RecoveryDraft& draft) {
   return durable_height;
 }
 
+/// Returns true if each locked block above the certified ones is final on a holder, or listed by one.
+bool is_locked_block_listed(const RecoveryDraft& draft) {
+  const HaltRecovery& recovery = draft.get_recovery();
+  Height certified_height = get_commit_tip(recovery.lock.vote).height;
+  std::map<BlockKey, BlockKey> parents;
+  for (const auto& [report, signature] : draft.reports) {
+    if (report.node.role == NodeRole::producer)
+      certified_height = std::max(certified_height, report.state.final_height);
+    for (const StoredBlock& block : report.state.holder.stored_blocks.blocks)
+      parents.emplace(compute_child_key(block.parent, block.link), block.parent);
+  }
+  BlockKey key = recovery.locked_block.key;
+  while (key.height > certified_height && parents.contains(key)) key = parents.at(key);
+  return key.height <= certified_height;
+}
+
 std::string format_names(std::span<const std::string> names) {
   return fmt::format("{}", fmt::join(names.first(std::min(names.size(), listed_name_count_max)), ", "));
 }
@@ -215,6 +231,14 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
          fmt::format("The holders have loaded blocks up to height {}, but height {} is locked. The chain stays "
                      "halted until a holder has those blocks: wait for their replay, or start one with a newer disk.",
                      durable_height, lock_height)});
+  } else if (!review.lock_reporters.empty() && !is_locked_block_listed(draft)) {
+    review.warnings.push_back(
+        {"block_data_missing",
+         fmt::format(
+             "Only the reports of {} lock height {}, and no holder has listed the blocks up to it as intact and "
+             "provable, so the chain would stay halted. Start a holder that has them. If none has, those "
+             "validators lie or the blocks are lost: draft with --exclude-validator.",
+             format_names(review.lock_reporters), lock_height)});
   }
 }
 
