@@ -79,8 +79,8 @@ class ConflictingReplicasTestCase(RestoreTestCase):
         self.assertIn("replica_conflict", str(result))
         self.assertIn(f"gives up the chain to header {header['header_hash']} at height {height}", str(result))
 
-    def assert_recovery_keeps_payment(self, payment):
-        self.cluster.run_command("cluster", "recover", accept="witnesses_missing,replica_conflict")
+    def assert_recovery_keeps_payment(self, payment, **options):
+        self.cluster.run_command("cluster", "recover", accept="witnesses_missing,replica_conflict", **options)
         for node in self.cluster.list_nodes("producer"):
             self.cluster.wait_until_ready(node["name"])
             self.assertEqual(send_http_request(node["url"] + format_payment_path(payment))[1]["status"], "final")

@@ -1,15 +1,24 @@
-"""A holder returns with a backup of the chain that a restore has lost."""
+"""Nodes that have taken the chain which a restore has lost return to the current one."""
 
 import shutil
+import signal
 
 from harness import wait_until
 from restore_case import RestoreTestCase
+from test_voting_records import run_daemon
+from upgrade_case import NEXT_RELEASE, UpgradeTestCase
 
 HOLDER = "producer-0"
+REPLICA = "replica-0"
 VALIDATOR = "validator-0"
 
 
 class LostChainTest(RestoreTestCase):
+    def setUp(self):
+        self.cluster = self.workspace.start_cluster(validators=4, provers=1)
+        self.assert_payment_applies(self.cluster)
+        self.back_up_holder(HOLDER)
+
     def fetch_validator_height(self, field):
         """Returns 0 while the validator does not answer."""
         try:
@@ -17,10 +26,9 @@ class LostChainTest(RestoreTestCase):
         except ConnectionError:
             return 0
 
-    def test_empty_validator_leaves_the_lost_chain_of_a_restored_holder(self):
-        cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1)
-        self.assert_payment_applies(cluster)
-        self.back_up_holder(HOLDER)
+    def create_lost_backup(self):
+        """Leaves a stopped cluster whose chain has replaced the last payment of the backup. Returns its height."""
+        cluster = self.cluster
         lost_height = int(self.assert_payment_applies(cluster)["height"])
         wait_until(f"{HOLDER} has the payment",
                    lambda: cluster.fetch_node_status(HOLDER)["finalized_height"] >= lost_height)
@@ -31,9 +39,12 @@ class LostChainTest(RestoreTestCase):
         wait_until("the chain has replaced the lost block",
                    lambda: int(self.assert_payment_applies(cluster)["height"]) > lost_height)
         cluster.stop()
-
         for name in (HOLDER, VALIDATOR):
             shutil.rmtree(self.get_data_directory(name))
+        return lost_height
+
+    def assert_validator_leaves_lost_chain(self, lost_height, stopped_names=()):
+        cluster = self.cluster
         cluster.run_command("restore", self.get_path("lost-backup"), node=HOLDER)
         for name in (HOLDER, VALIDATOR):
             cluster.restart_node(name)
@@ -42,8 +53,51 @@ class LostChainTest(RestoreTestCase):
         cluster.kill_node(HOLDER)
         shutil.rmtree(self.get_data_directory(HOLDER))
         for node in cluster.list_nodes():
-            if node["name"] != VALIDATOR:
+            if node["name"] not in (VALIDATOR, *stopped_names):
                 cluster.restart_node(node["name"])
         height = int(self.assert_payment_applies(cluster)["height"])
         wait_until(f"{VALIDATOR} has the current chain",
                    lambda: self.fetch_validator_height("finalized_height") >= height)
+
+    def test_empty_validator_leaves_the_lost_chain_of_a_restored_holder(self):
+        self.assert_validator_leaves_lost_chain(self.create_lost_backup())
+
+    def test_empty_validator_leaves_the_hand_over_of_a_lost_chain(self):
+        cluster, change_file = self.cluster, self.get_path("change.json")
+        cluster.run_command("membership", "draft", change_file, stake=[f"validator-{index}=2" for index in range(4)])
+        cluster.run_command("membership", "sign", change_file, key_file=cluster.directory / "governance.key")
+        cluster.run_command("membership", "submit", change_file, "--from", 5)
+        # The validator would give its hand-over to the erased holder, which has no certificate to refute it.
+        self.assert_validator_leaves_lost_chain(self.create_lost_backup(), stopped_names=[HOLDER])
+        self.assertEqual(cluster.fetch_node_status(VALIDATOR)["epoch"], 0)
+
+    def test_validator_with_an_unused_record_leaves_the_lost_chain(self):
+        lost_height = self.create_lost_backup()
+        (self.cluster.directory / f"keys/{VALIDATOR}.key.start-id").unlink()
+        self.assertEqual(run_daemon(self.cluster, VALIDATOR, "--initialize", "--development").returncode, 0)
+        self.assert_validator_leaves_lost_chain(lost_height)
+
+
+class LostActivationTest(UpgradeTestCase, RestoreTestCase):
+    def test_replica_leaves_the_activation_of_a_lost_chain(self):
+        self.start_cluster(validators=4, provers=1, replicas=1)
+        cluster = self.cluster
+        self.back_up_holder(HOLDER)
+        names = self.install_until_reported(excluded_names=[REPLICA])
+        self.submit_change(self.create_signed_change(activate_release=NEXT_RELEASE), accept="upgrade_unready")
+        self.wait_until_awaiting(REPLICA, "release_missing")
+        cluster.send_signal(REPLICA, signal.SIGSTOP)
+        try:
+            for name in names:
+                cluster.kill_node(name)
+                shutil.rmtree(self.get_data_directory(name))
+            for node in cluster.list_nodes("producer"):
+                cluster.run_command("restore", self.get_path("backup"), node=node["name"])
+            self.recover_cluster(status_urls=cluster.get_node(HOLDER)["url"])
+        finally:
+            cluster.send_signal(REPLICA, signal.SIGCONT)
+        height = int(self.assert_payment_applies(cluster)["height"])
+        wait_until(f"{REPLICA} has the current chain",
+                   lambda: self.find_status(REPLICA).get("finalized_height", 0) >= height)
+        self.assertEqual(self.find_status(REPLICA)["abandoned_chains_total"], 1)
+        self.assertTrue((self.get_data_directory(REPLICA) / "chain-0/handovers").exists())

@@ -165,7 +165,7 @@ void ClusterChecker::check_receipt_copies(const SentMessage& message) {
 void ClusterChecker::check_membership_message(const SentMessage& message) const {
   if (!is_honest(message.sender)) return;
   const auto decoded = decode<MembershipMessage>(*message.bytes).value();
-  if (std::holds_alternative<HaltMessage>(decoded)) return;
+  if (std::holds_alternative<HaltMessage>(decoded) || std::holds_alternative<HandoverRefutation>(decoded)) return;
   if (const auto* status = std::get_if<EpochStatus>(&decoded)) {
     PROOFLEDGER_CHECK(status->epoch <= deployment_.plan.get_last_epoch(), "{} runs epoch {}, to which no change leads",
                       format_node_id(message.sender.get_id()), status->epoch);

@@ -13,5 +13,7 @@
 | Prefer the higher view | Retired keys could replace a verified chain |
 | A validator without a voting record discards its headers and hand-overs at a conflict, and starts again | Chosen: `ChainDiscarder`. It has signed nothing, so it is then an empty disk, and it need not know which chain is current. |
 
-A validator still aborts if it has a record, even an unused or restored one, or has shown a `finalized_height`: then it may have vouched for one of the two chains.
-One that has taken a hand-over of the lost chain hears no node of the current one, so it meets no conflict, and needs an empty data directory.
+An unused record counts as none. A validator still aborts if it has a used record, even a restored one, or has shown a `finalized_height`: then it may have vouched for one of the two chains.
+After a discard, a restored record's lock would also lead it back to the lost chain.
+
+One that had taken a hand-over of the lost chain heard no node of the current one, so it met no conflict. It now gets a [refutation](../../decisions/consensus/lost-handovers.md).

@@ -31,8 +31,7 @@ The backup copies the block files that no longer change. It then notes the end o
 the remaining blocks. It cuts off only blocks that were stored after the noted end and that the copied certificates do not finalize. So it has every block that the earlier
 order would have copied, each with a certificate, and no wallet is retired. If finality has stopped for 5 s, it cuts nothing.
 
-It also waits up to 2 s for the block of its last certificate. A holder can have the certificate first, which explains a backup that
-[once lacked a block](../../reviews/final-recorded-histories.md); `BackupAwaitsTheBlockOfACertificate` has that order.
+It also waits up to 2 s for the block of its last certificate, because a holder can have the certificate first.
 
 ## What remains
 

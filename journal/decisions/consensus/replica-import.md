@@ -52,8 +52,7 @@ gave up the current chain without a warning.
 
 ## What remains
 
-- Holders adopt any valid hand-over without a survey. So a lost chain with a membership change wins against a current one without, and the operator
-  must follow `replica_conflict` and restore again.
+- Holders adopted any valid hand-over without a survey, so a lost chain with a membership change won against a current one without. That is [fixed](lost-handovers.md).
 - A lost chain is imported if no restored disk knows its recovery, and no replica with the later chain is connected or listed. Holders that have it abort
   if they meet holders with the later chain, as after a restore from a backup of the lost chain. That includes a minority that imported and was cut off
   before the others had its certificates, if a later draft then finds the later chain.

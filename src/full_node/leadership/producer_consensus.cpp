@@ -26,7 +26,8 @@ class EngineSequence final : public ProducerConsensus {
                  .role = NodeRole::producer,
                  .identity_key = dependencies_.identity_key,
                  .create_engine = std::bind_front(&EngineSequence::create_engine, this),
-                 .first_process_epoch = dependencies_.first_process_epoch}) {
+                 .first_process_epoch = dependencies_.first_process_epoch,
+                 .is_chain_running = [this] { return engine_->is_challenge_confirmed(); }}) {
     epochs_.start_engine();
   }
 

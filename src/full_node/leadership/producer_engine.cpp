@@ -77,6 +77,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void add_executed_header(const BlockHeader& header) override { follower_.add_header(header); }
   void add_finality_proof(const FinalityProof& proof) override { follower_.add_finality_proof(proof); }
   Vote get_highest_vote() const override { return follower_.get_highest_certificate().vote; }
+  bool is_challenge_confirmed() const override { return follower_.get_recovery_height().has_value(); }
 
   void suspect_leader(std::string_view reason) override {
     // Until the host learns of a new view, it still reports on the previous leader.

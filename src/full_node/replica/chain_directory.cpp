@@ -3,12 +3,12 @@
 #include <fmt/core.h>
 
 #include "chain/json_codec.hpp"
+#include "membership/abandoned_marker.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr std::string_view name_prefix = "chain-";
-constexpr const char* marker_name = "abandoned";
 
 }  // namespace
 
@@ -21,11 +21,11 @@ ChainDirectory find_chain_directory(const FileSystem& file_system, const std::fi
       number = std::max(number, parse_decimal(name.substr(name_prefix.size())).value_or(0));
     }
   }
-  if (file_system.exists(get_path(number) / marker_name)) ++number;
+  if (file_system.exists(get_path(number) / abandoned_marker_name)) ++number;
   return {.number = number,
           .path = get_path(number),
-          .marker_path = get_path(number) / marker_name,
-          .previous_marker_path = number == 0 ? "" : get_path(number - 1) / marker_name};
+          .marker_path = get_path(number) / abandoned_marker_name,
+          .previous_marker_path = number == 0 ? "" : get_path(number - 1) / abandoned_marker_name};
 }
 
 }  // namespace proofledger

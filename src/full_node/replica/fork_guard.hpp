@@ -15,6 +15,9 @@ class ForkGuard {
 
   /// Call it periodically.
   void update();
+  /// `proof` is that of a stored hand-over which a later certificate contradicts. The replica may then reach too few
+  /// holders for update() to find the conflict.
+  void handle_refuted_handover(const FinalityProof& proof);
   /// Sends the proof of the abandoned chain, which the holder compares with its own.
   void report_to_holder(uint32_t index) const;
   /// Returns the proof of the last abandoned chain, while its directory exists.
@@ -23,6 +26,8 @@ class ForkGuard {
   bool needs_restart() const { return needs_restart_; }
 
  private:
+  void abandon_chain(Height height);
+
   const HolderContext& context_;
   const HeaderStore& store_;
   const HolderChains& chains_;

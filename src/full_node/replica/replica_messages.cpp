@@ -71,6 +71,7 @@ Status ReplicaNode::handle_replication_message(uint32_t sender_index, ByteSpan m
   } else if (const auto* probe = std::get_if<DelayProbe>(&*decoded)) {
     links_.handle_probe_response(sender_index, *probe);
   } else if (const auto* request = std::get_if<FinalBlocksRequest>(&*decoded)) {
+    if (request->first_header_height != 0) epoch_tracker_.send_handover(make_producer_id(sender_index), request->epoch);
     final_blocks_.handle_request(sender_index, *request);
   } else {
     return refuse_message(Channel::replication, decoded->index());

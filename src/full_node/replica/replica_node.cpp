@@ -1,7 +1,6 @@
 #include "replica/replica_node.hpp"
 
 #include "availability/answer_quorums.hpp"
-#include "membership/handover_conflict.hpp"
 #include "producer/state_loader.hpp"
 #include "sessions/nonce_state.hpp"
 
@@ -46,15 +45,18 @@ ReplicaNode::ReplicaNode(const Runtime& runtime, const ChainContext& chain, Repl
       context_{tunnel_.get_runtime(),       stores_.epochs->get_chain(), non_member_index, unused_key_, peers_,
                [this] { request_update(); }},
       client_context_{runtime, context_.chain, non_member_index, unused_key_, peers_, context_.request_update},
-      epoch_tracker_({.runtime = runtime,
-                      .store = *stores_.epochs,
-                      .role = NodeRole::replica,
-                      .on_handovers = [this](std::span<const Handover>) { start_epoch(); },
-                      .check_handover =
-                          [&store = *stores_.header_store](const Handover& handover) {
-                            const auto proof = store.read_finality_proof(store.get_last_header().height, 1);
-                            return proof ? check_handover_conflict(proof->certificate.vote, handover) : Status();
-                          }}),
+      epoch_tracker_(
+          {.runtime = runtime,
+           .store = *stores_.epochs,
+           .role = NodeRole::replica,
+           .on_handovers = [this](std::span<const Handover>) { start_epoch(); },
+           .find_highest_certificate =
+               [&store = *stores_.header_store] {
+                 const auto proof = store.read_finality_proof(store.get_last_header().height, 1);
+                 return proof ? std::optional(proof->certificate) : std::nullopt;
+               },
+           .on_handover_refuted = [this](const FinalityProof& proof) { fork_guard_.handle_refuted_handover(proof); },
+           .is_holder_current = [this](uint32_t index) { return chains_.has_claim(index); }}),
       headers_({.context = context_,
                 .epochs = *stores_.epochs,
                 .store = *stores_.header_store,

@@ -102,7 +102,7 @@ class ReplicaNode final : public LedgerNode, private ReplicaHost, private ReadGu
   FreshnessMonitor freshness_{context_, *stores_.header_store};
   Replica replica_;
   Pipeline& pipeline_ = replica_.get_pipeline();
-  FinalBlockServer final_blocks_{context_, *stores_.header_store, *stores_.block_store, pipeline_};
+  FinalBlockServer final_blocks_{context_, *stores_.epochs, *stores_.header_store, *stores_.block_store, pipeline_};
   SubmissionForwarder forwarder_;
   QueryService queries_;
   StorageService storage_;

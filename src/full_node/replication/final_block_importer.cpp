@@ -6,8 +6,6 @@ namespace proofledger {
 namespace {
 
 constexpr Duration request_timeout = 5s;
-/// A tip of a later epoch is verifiable once the replica's hand-overs have arrived.
-constexpr Duration tip_retry_delay = 200ms;
 /// Leaves room for two proofs, and for the block that passes the target.
 constexpr size_t answer_size_max = final_blocks_size_target + (2 * message_size_max);
 
@@ -53,6 +51,11 @@ ReplicaInventory FinalBlockImporter::collect_inventory() const {
     inventory.awaits_tip |= source.needs_tip() && context_.get_time() < source.tip_deadline;
     if (source.tip) inventory.chains.push_back({*source.tip, has_further_blocks(source), is_conflicting(source)});
   }
+  // The drafter recognizes a replica by its last height. It imports no chain without further blocks.
+  for (const Source& source : std::views::values(sources_)) {
+    if (source.later_tip && inventory.chains.size() < replica_count_max)
+      inventory.chains.push_back({*source.later_tip});
+  }
   return inventory;
 }
 
@@ -63,6 +66,9 @@ void FinalBlockImporter::handle_survey(const Survey& survey) {
 
 void FinalBlockImporter::update() {
   if (!is_active()) return;
+  if (const Epoch epoch = host_.get_chain().membership.epoch; std::exchange(epoch_, epoch) != epoch) {
+    for (const uint32_t index : std::views::keys(sources_)) add_replica(index);
+  }
   for (auto& [index, source] : sources_) {
     if (!source.needs_tip()) continue;
     source.tip_deadline = std::min(source.tip_deadline, context_.get_time() + request_timeout);
@@ -98,7 +104,8 @@ void FinalBlockImporter::send_request(uint32_t slot_index, Source& source, bool 
   source.parent = last_header_;
   source.request = {.id = ++request_count_,
                     .first_header_height = requests_blocks ? last_header_.height + 1 : 0,
-                    .first_block_height = std::max(source.stored_height, last_header_.height) + 1};
+                    .first_block_height = std::max(source.stored_height, last_header_.height) + 1,
+                    .epoch = epoch_};
   context_.peers.send(slot_index, Channel::replication, encode_shared<ReplicationMessage>(source.request));
 }
 
@@ -180,10 +187,12 @@ FinalBlockImporter::Delivery FinalBlockImporter::process_answer(ByteSpan bytes, 
     delivery.is_exhausted = true;
     return delivery;
   }
-  if (!recovery_.epochs.find_chain(answer->tip.certificate.vote.epoch)) return delivery;
-  delivery.status = verify_proof(answer->tip).and_then([&] {
-    delivery.tip = answer->tip.certificate.vote;
-    return check_own_header(answer->tip.headers.back()).and_then([&] {
+  const bool has_later_epoch = !answer->epoch_end.headers.empty();
+  const FinalityProof& tip = has_later_epoch ? answer->epoch_end : answer->tip;
+  if (has_later_epoch) delivery.later_tip = answer->tip.certificate.vote;
+  delivery.status = verify_proof(tip).and_then([&] {
+    delivery.tip = tip.certificate.vote;
+    return check_own_header(tip.headers.back()).and_then([&] {
       return store_blocks(*answer, request, parent, delivery);
     });
   });
@@ -194,11 +203,12 @@ FinalBlockImporter::Delivery FinalBlockImporter::process_answer(ByteSpan bytes, 
 
 void FinalBlockImporter::record_delivery(Source& source, Delivery delivery) {
   source.tip = delivery.tip;
+  source.later_tip = delivery.later_tip;
   source.finalized_height = delivery.finalized_height;
   source.is_exhausted = delivery.is_exhausted;
   source.has_failed = !delivery.status;
   source.has_diverged = delivery.has_diverged;
-  source.retry_time = context_.get_time() + (source.tip ? 0ms : tip_retry_delay);
+  source.retry_time = context_.get_time();
   if (!delivery.stored_keys.empty()) source.stored_height = delivery.stored_keys.back().height;
   spdlog::logger& logger = context_.runtime.logger;
   if (source.has_failed) {
@@ -207,7 +217,8 @@ void FinalBlockImporter::record_delivery(Source& source, Delivery delivery) {
     logger.info("imported the final blocks {} to {} from a replica", delivery.proof.headers.front().height,
                 delivery.proof.headers.back().height);
     stored_proof_.emplace(std::move(delivery.proof), *source.tip);
-  } else if (source.is_exhausted && source.finalized_height > std::max(source.stored_height, last_header_.height)) {
+  } else if (source.is_exhausted && !source.later_tip &&
+             source.finalized_height > std::max(source.stored_height, last_header_.height)) {
     logger.warn("a replica has finalized height {}, but lacks the header or the block at height {}",
                 source.finalized_height, std::max(source.stored_height, last_header_.height) + 1);
   }

@@ -13,7 +13,8 @@ namespace proofledger {
 /// A block is durable before consensus gets its header, so a replica that fails or withholds data leaves no final
 /// header without its block. A lost chain has valid certificates too, so the import runs only between a signed survey
 /// and the recovery, and only for a chain that no known recovery has replaced. Holders can reach different replicas, so
-/// none selects a chain: each reports those that it sees, and imports the one that the latest survey names.
+/// none selects a chain: each reports those that it sees, and imports the one that the latest survey names. That holds
+/// for hand-overs too: the chain of a replica in a later epoch counts as ending with this holder's epoch.
 class FinalBlockImporter {
  public:
   struct Host {
@@ -49,8 +50,10 @@ class FinalBlockImporter {
   struct Source {
     /// Tells a job's result from one for an earlier replica in the slot.
     uint64_t link_number = 0;
-    /// Of the replica's last certificate, once that is verified.
+    /// Of the replica's last certificate up to the end of this holder's epoch, once that is verified.
     std::optional<Vote> tip;
+    /// Of its last certificate, if that is of a later epoch. It is not verified.
+    std::optional<Vote> later_tip;
     /// Until then, the inventory awaits `tip`. Set by the first request.
     TimePoint tip_deadline = TimePoint::max();
     Height finalized_height = 0;
@@ -74,6 +77,7 @@ class FinalBlockImporter {
   /// What a job has verified and stored.
   struct Delivery {
     std::optional<Vote> tip;
+    std::optional<Vote> later_tip;
     Height finalized_height = 0;
     /// Empty unless all its blocks are stored.
     FinalityProof proof;
@@ -111,6 +115,8 @@ class FinalBlockImporter {
   std::optional<std::pair<FinalityProof, Vote>> stored_proof_;
   /// From the latest survey.
   std::optional<Hash> import_tip_;
+  /// That of the requests to `sources_`.
+  Epoch epoch_ = 0;
   uint64_t link_count_ = 0;
   uint64_t request_count_ = 0;
   bool is_enabled_ = false;

@@ -13,9 +13,11 @@ BlockKey get_key(const BlockHeader& header) {
 
 }  // namespace
 
-FinalBlockServer::FinalBlockServer(const HolderContext& context, const HeaderStore& header_store,
-                                   const BlockStore& block_store, const Pipeline& pipeline)
+FinalBlockServer::FinalBlockServer(const HolderContext& context, const EpochSource& epochs,
+                                   const HeaderStore& header_store, const BlockStore& block_store,
+                                   const Pipeline& pipeline)
     : context_(context),
+      epochs_(epochs),
       header_store_(header_store),
       block_store_(block_store),
       pipeline_(pipeline),
@@ -32,8 +34,12 @@ FinalityProof FinalBlockServer::read_proof(Height first_height) const {
 FinalBlocks FinalBlockServer::read_blocks(const FinalBlocksRequest& request, Height finalized_height) const {
   FinalBlocks answer{
       .tip = header_store_.read_finality_proof(header_store_.get_last_header().height, 1).value_or(FinalityProof()),
-      .finalized_height = finalized_height,
-      .proof = read_proof(request.first_header_height)};
+      .finalized_height = finalized_height};
+  if (const std::vector<Handover> handovers = epochs_.read_handovers(request.epoch, 0); !handovers.empty()) {
+    answer.epoch_end = handovers.front().finality;
+    return answer;
+  }
+  answer.proof = read_proof(request.first_header_height);
   size_t total_size = 0;
   for (const BlockHeader& header : answer.proof.headers) {
     if (header.height < request.first_block_height) continue;

@@ -21,6 +21,8 @@ class HolderChains {
   /// Compares the holders' chains with the stored one. Call it periodically.
   void compare_chains();
 
+  /// Returns true if the holder has released a block on this link, which a restored one does only after the recovery.
+  bool has_claim(uint32_t index) const { return holders_[index].released_height.has_value(); }
   /// Returns the highest height that the holder has released, unless its chain conflicts with the stored one.
   std::optional<Height> find_released_height(uint32_t index) const;
   /// Returns the highest height that more holders have released than can be faulty.
@@ -32,6 +34,7 @@ class HolderChains {
   bool shares_chain(uint32_t index) const;
   /// Returns the lowest stored height for which a read quorum has released another header, or has pruned it.
   std::optional<Height> find_conflict_height() const;
+  size_t get_faulty_count_max() const;
 
  private:
   struct Holder {
@@ -57,7 +60,6 @@ class HolderChains {
     std::optional<bool> is_equal;
   };
 
-  size_t get_faulty_count_max() const;
   /// Requests the hash if it is unknown.
   std::optional<Hash> find_claimed_hash(uint32_t index, Height height);
   /// Returns nothing if no comparison would tell more.

@@ -40,6 +40,8 @@ struct FinalBlocksRequest {
   /// 0 requests neither headers nor blocks.
   Height first_header_height = 0;
   Height first_block_height = 0;
+  /// A replica in a later epoch than this one of the sender answers a request for blocks with its next hand-over.
+  Epoch epoch = 0;
 };
 
 /// FinalBlocks::blocks ends with the block that reaches this size.
@@ -55,6 +57,8 @@ struct FinalBlocks {
   FinalityProof proof;
   /// The encoded BlockData of consecutive headers of `proof`, from `first_block_height`.
   std::vector<Bytes> blocks;
+  /// Of the replica's hand-over that ends the epoch of the request, if it has one. `proof` and `blocks` are then empty.
+  FinalityProof epoch_end;
 };
 
 /// A part of the encoded FinalBlocks, because a block can exceed the message size of a client.

@@ -1,7 +1,5 @@
 #include "consensus/epoch_switch.hpp"
 
-#include "membership/handover_conflict.hpp"
-
 namespace proofledger {
 
 EpochSwitch::EpochSwitch(Dependencies dependencies)
@@ -20,10 +18,9 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
                     },
                 .on_peer_epoch = [this](NodeId peer) { connect_to_engine(peer); },
                 .on_halt_message = std::bind_front(&EpochSwitch::handle_halt_message, this),
-                .check_handover =
-                    [this](const Handover& handover) {
-                      return check_handover_conflict(engine_->get_consensus_state().highest_certificate.vote, handover);
-                    }}) {
+                .find_highest_certificate = [this] { return engine_->get_consensus_state().highest_certificate; },
+                .is_chain_running = dependencies_.is_chain_running,
+                .on_handover_refuted = dependencies_.on_handover_refuted}) {
   for (Epoch epoch = 0; epoch < tracker_.get_chain()->membership.epoch;) {
     const std::vector<Handover> handovers = dependencies_.store.read_handovers(epoch, handover_batch_size_max);
     if (handovers.empty()) throw IoError(fmt::format("the stored hand-over of epoch {} is unreadable", epoch));

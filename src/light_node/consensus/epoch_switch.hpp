@@ -25,6 +25,9 @@ class EpochSwitch final : public Node, private Scheduler {
     std::function<ConsensusEngine&(const Runtime&, const EpochStart&)> create_engine;
     /// The result of find_first_process_epoch() in the previous release's process, if this node is its first successor.
     std::optional<Epoch> first_process_epoch;
+    /// See EpochTracker for these two.
+    std::function<bool()> is_chain_running;
+    std::function<void(const FinalityProof&)> on_handover_refuted;
   };
 
   /// Reads the store, with blocking I/O. The owner then calls start_engine() once.

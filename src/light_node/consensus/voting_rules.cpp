@@ -80,7 +80,7 @@ Status check_justify_is_recent(const Vote& vote, const Join& view_join) {
 VotingRules::VotingRules(std::optional<VotingRecord> record, const QuorumCertificate& genesis_certificate)
     : has_record_(record.has_value()),
       is_epoch_left_(record && record->get_epoch() > genesis_certificate.vote.epoch),
-      is_record_unused_(record && record->get_epoch() == 0 && record->view == 0),
+      is_record_unused_(record && is_record_unused(*record)),
       record_(record && record->get_epoch() == genesis_certificate.vote.epoch
                   ? std::move(*record)
                   : VotingRecord{.lock = genesis_certificate,

@@ -124,4 +124,9 @@ Status check_order(const Proposal& proposal);
 /// Proof and custody of at least `generation_min` are verified for all that `vote` commits beyond its `justify`.
 Status check_evidence(const Vote& vote, const Vote& justify, const ChainEvidence& evidence, uint64_t generation_min);
 
+/// Returns true for the record that `--initialize` has created.
+inline bool is_record_unused(const VotingRecord& record) {
+  return record.get_epoch() == 0 && record.view == 0;
+}
+
 }  // namespace proofledger

@@ -1,6 +1,8 @@
 #include "membership/admission_node.hpp"
 
 #include "base/hex.hpp"
+#include "membership/abandoned_marker.hpp"
+#include "storage/value_file.hpp"
 
 namespace proofledger {
 
@@ -12,17 +14,31 @@ AdmissionNode::AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverSto
                 .store = *store_,
                 .role = role,
                 .identity_key = identity_key,
-                .on_handovers = [this](std::span<const Handover>) { tracker_.start_epoch(); }}) {
+                .on_handovers = [this](std::span<const Handover>) { tracker_.start_epoch(); },
+                .on_handover_refuted =
+                    [this, runtime, role](const FinalityProof& proof) {
+                      if (role == NodeRole::replica) abandon_chain(runtime, proof);
+                    }}) {
   if (timeout) {
     runtime.logger.warn("cannot listen at the address of epoch {}: looking for a later one for {} s",
                         tracker_.get_chain()->membership.epoch, *timeout / 1s);
-    runtime.scheduler.schedule(*timeout, [this] { has_timed_out_ = true; });
+    runtime.scheduler.schedule(*timeout, [this] { needs_restart_ = true; });
     return;
   }
   // A member or a replica has another reason to follow the hand-overs.
   if (!is_member_role(role) || tracker_.get_chain()->find_member(identity_key)) return;
   runtime.logger.warn("key {} is not a {} in epoch {}: waiting until a membership change admits it",
                       format_hex(identity_key), get_role_name(role), tracker_.get_chain()->membership.epoch);
+}
+
+void AdmissionNode::abandon_chain(const Runtime& runtime, const FinalityProof& proof) {
+  if (std::exchange(is_abandoning_, true)) return;
+  runtime.logger.error("keeping the lost chain in {}, and syncing again", store_->get_data_directory().string());
+  const auto write_marker = [this, &file_system = runtime.file_system, proof] {
+    write_value_file(file_system, store_->get_data_directory() / abandoned_marker_name,
+                     {abandoned_marker_format, store_->get_genesis_chain().chain_id}, std::optional(proof));
+  };
+  runtime.scheduler.create_job_queue("abandoned-write", 1).submit(write_marker, [this] { needs_restart_ = true; });
 }
 
 NodeStatus AdmissionNode::get_status() const {

@@ -21,14 +21,18 @@ class AdmissionNode final : public Node {
     return tracker_.on_message(peer, channel, message);
   }
   NodeStatus get_status() const override;
-  bool is_slot_outdated() const override { return has_timed_out_ || tracker_.is_slot_outdated(); }
+  bool is_slot_outdated() const override { return needs_restart_ || tracker_.is_slot_outdated(); }
 
  private:
+  /// For a replica that awaits the release which a lost hand-over has activated.
+  void abandon_chain(const Runtime& runtime, const FinalityProof& proof);
+
   std::unique_ptr<HandoverStore> store_;
   /// A former member has final headers, and so has a member that lost the hand-over which admitted it.
   StoredFinality finality_;
   EpochTracker tracker_;
-  bool has_timed_out_ = false;
+  bool is_abandoning_ = false;
+  bool needs_restart_ = false;
 };
 
 }  // namespace proofledger

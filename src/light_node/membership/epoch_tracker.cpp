@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "chain/release_quorum.hpp"
+#include "membership/handover_conflict.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -32,6 +35,20 @@ SharedBytes encode_batch(std::vector<Handover> handovers) {
   return encode_shared(MembershipMessage(HandoverBatch{std::move(handovers)}));
 }
 
+/// Returns true if the latest epoch has the release of `epoch`, and a holder of each of its release quorums.
+bool can_dial_holders(const EpochSource& epochs, Epoch epoch) {
+  const std::shared_ptr<const ChainContext> earlier = epochs.find_chain(epoch);
+  const std::shared_ptr<const ChainContext> latest = epochs.get_chain();
+  if (!earlier || earlier->membership.release != latest->membership.release) return false;
+  const auto is_removed = [&](const ProducerMember& holder) {
+    return !holder.is_vacant() && std::ranges::none_of(latest->membership.producers, [&](const ProducerMember& member) {
+      return member.identity_key == holder.identity_key && member.address == holder.address;
+    });
+  };
+  return std::cmp_less(std::ranges::count_if(earlier->membership.producers, is_removed),
+                       compute_release_count(earlier->membership));
+}
+
 }  // namespace
 
 EpochTracker::EpochTracker(Dependencies dependencies)
@@ -50,14 +67,7 @@ EpochTracker::EpochTracker(Dependencies dependencies)
   }
   bootstrap_.update_attempt(false);
   dependencies_.runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
-  dependencies_.runtime.scheduler.schedule_periodic(record_scrub_interval, [this] {
-    if (stored_epoch_ == 0) return;
-    run_job(
-        append_queue_, [&store = dependencies_.store] { return store.scrub_next_record(); },
-        [this](const Status& status) {
-          if (!status) dependencies_.runtime.logger.warn("cannot restore the hand-overs: {}", status.error().message);
-        });
-  });
+  dependencies_.runtime.scheduler.schedule_periodic(record_scrub_interval, [this] { scrub_handovers(); });
 }
 
 void EpochTracker::on_connected(NodeId peer) {
@@ -86,7 +96,46 @@ Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
   if (const auto* recovery = std::get_if<HaltMessage>(&*decoded)) {
     return dependencies_.on_halt_message ? dependencies_.on_halt_message(peer, *recovery) : Status();
   }
+  if (auto* refutation = std::get_if<HandoverRefutation>(&*decoded)) {
+    return handle_refutation(peer, std::move(refutation->certificate));
+  }
   return handle_batch(peer, std::move(std::get<HandoverBatch>(*decoded).handovers));
+}
+
+// No client can make a node leave its chain, not even with the certificate of a copy of the cluster.
+Status EpochTracker::handle_refutation(NodeId peer, QuorumCertificate certificate) {
+  if (peer != bootstrap_peer && peer.role != NodeRole::producer) {
+    return make_error("message_not_allowed", "{} may not refute a hand-over", format_node_id(peer));
+  }
+  if (!dependencies_.on_handover_refuted || std::exchange(peers_[peer].has_sent_refutation, true)) return {};
+  run_job(
+      read_queue_,
+      [&store = dependencies_.store, certificate = std::move(certificate)]() -> std::optional<FinalityProof> {
+        const std::vector<Handover> handovers = store.read_handovers(certificate.vote.epoch, 0);
+        if (handovers.empty() || check_handover_conflict(certificate.vote, handovers.front())) return std::nullopt;
+        const std::shared_ptr<const ChainContext> chain = store.find_chain(certificate.vote.epoch);
+        if (!chain || !verify_quorum_certificate(*chain, certificate)) return std::nullopt;
+        return handovers.front().finality;
+      },
+      [this](const std::optional<FinalityProof>& proof) {
+        if (!proof) return;
+        dependencies_.runtime.logger.warn("a recovery has replaced the stored hand-over at height {}",
+                                          proof->headers.front().height);
+        dependencies_.on_handover_refuted(*proof);
+      });
+  return {};
+}
+
+bool EpochTracker::accept_unrefuted_batch(const Batch& batch) {
+  if (!batch.sender || batch.handovers.empty() || !dependencies_.find_highest_certificate) return true;
+  const std::optional<QuorumCertificate> certificate = dependencies_.find_highest_certificate();
+  const Status status = certificate ? check_handover_conflict(certificate->vote, batch.handovers.front()) : Status();
+  if (status) return true;
+  reject_batch(batch.sender, status.error());
+  if (const auto entry = peers_.find(*batch.sender); entry != peers_.end() && dependencies_.is_chain_running) {
+    entry->second.refutation = encode_shared(MembershipMessage(HandoverRefutation{*certificate}));
+  }
+  return false;
 }
 
 // A node of a later epoch may have no key that this one knows, and then connects as a client. If its batch is dropped,
@@ -153,12 +202,7 @@ void EpochTracker::append_next_batch() {
     }
     std::erase_if(batch->handovers, [&](const Handover& handover) { return handover.delta.epoch < stored_epoch_; });
     if (batch->handovers.empty() && !replacement) continue;
-    if (batch->sender && !batch->handovers.empty() && dependencies_.check_handover) {
-      if (const Status status = dependencies_.check_handover(batch->handovers.front()); !status) {
-        reject_batch(batch->sender, status.error());
-        continue;
-      }
-    }
+    if (!accept_unrefuted_batch(*batch)) continue;
     is_appending_ = true;
     run_job(
         append_queue_,
@@ -199,6 +243,8 @@ void EpochTracker::adopt_handovers(std::span<const Handover> handovers) {
   latest_batch_ = encode_batch({handovers.back()});
   runtime.logger.info("epoch {} begins after height {}", stored_epoch_, chain->base_header.height);
   push_handovers();
+  // The sync of the spare copy follows those of the epoch's first vote round.
+  runtime.scheduler.schedule(tick_interval, [this] { scrub_handovers(); });
   if (chain->membership.release != chain_->membership.release) {
     runtime.logger.info("epoch {} runs release {}", stored_epoch_, format_release(chain->membership.release));
     if (!release_change_time_) release_change_time_ = runtime.scheduler.get_time();
@@ -220,35 +266,63 @@ void EpochTracker::start_epoch() {
 }
 
 void EpochTracker::push_handovers() {
-  Transport& transport = dependencies_.runtime.transport;
   for (auto& [peer, state] : peers_) {
     if (!state.epoch || *state.epoch >= stored_epoch_ || state.has_batch) continue;
-    if (latest_batch_ && *state.epoch + 1 == stored_epoch_) {
-      state.has_batch = transport.send(peer, Channel::membership, latest_batch_);
-    } else if (!std::exchange(is_reading_, true)) {
-      state.has_batch = true;
-      run_job(
-          read_queue_,
-          [this, epoch = *state.epoch] {
-            return encode_batch(dependencies_.store.read_handovers(epoch, handover_batch_size_max));
-          },
-          [this, &transport, peer, epoch = *state.epoch](const SharedBytes& batch) {
-            is_reading_ = false;
-            const auto entry = peers_.find(peer);
-            const bool is_due = entry != peers_.end() && entry->second.epoch == epoch;
-            const bool has_failed = is_due && !transport.send(peer, Channel::membership, batch);
-            push_handovers();
-            // The next tick retries.
-            if (has_failed) entry->second.has_batch = false;
-          });
+    const auto& is_holder_current = dependencies_.is_holder_current;
+    if (is_holder_current && peer.role == NodeRole::producer && !is_holder_current(peer.index)) continue;
+    if (latest_batch_ && *state.epoch + 1 == stored_epoch_ && !(is_holder_current && peer == bootstrap_peer)) {
+      state.has_batch = dependencies_.runtime.transport.send(peer, Channel::membership, latest_batch_);
+    } else if (read_count_ == 0) {
+      read_and_send_batch(peer, state, handover_batch_size_max);
     }
   }
 }
 
+void EpochTracker::send_handover(NodeId peer, Epoch epoch) {
+  const auto entry = peers_.find(peer);
+  if (entry == peers_.end() || entry->second.epoch != epoch || epoch >= stored_epoch_ || entry->second.has_batch)
+    return;
+  read_and_send_batch(peer, entry->second, 0);
+}
+
+void EpochTracker::read_and_send_batch(NodeId peer, Peer& state, size_t size_max) {
+  state.has_batch = true;
+  ++read_count_;
+  const Epoch epoch = state.epoch.value();
+  run_job(
+      read_queue_,
+      [&store = dependencies_.store, epoch, size_max,
+       prefers_import = peer == bootstrap_peer && dependencies_.is_holder_current]() -> SharedBytes {
+        if (prefers_import && can_dial_holders(store, epoch)) return nullptr;
+        return encode_batch(store.read_handovers(epoch, size_max));
+      },
+      [this, peer, epoch](const SharedBytes& batch) {
+        --read_count_;
+        const auto entry = peers_.find(peer);
+        const bool is_due = batch && entry != peers_.end() && entry->second.epoch == epoch;
+        const bool has_failed = is_due && !dependencies_.runtime.transport.send(peer, Channel::membership, batch);
+        push_handovers();
+        // The next tick retries.
+        if (has_failed) entry->second.has_batch = false;
+      });
+}
+
+void EpochTracker::scrub_handovers() {
+  if (stored_epoch_ == 0) return;
+  run_job(
+      append_queue_, [&store = dependencies_.store] { return store.scrub_next_record(); },
+      [this](const Status& status) {
+        if (!status) dependencies_.runtime.logger.warn("cannot restore the hand-overs: {}", status.error().message);
+      });
+}
+
 void EpochTracker::run_tick() {
   push_handovers();
-  for (const auto& [peer, state] : peers_) {
+  for (auto& [peer, state] : peers_) {
     if (!state.has_own_status && running_epoch_ != 0) send_status(peer);
+    if (state.refutation && dependencies_.is_chain_running()) {
+      dependencies_.runtime.transport.send(peer, Channel::membership, std::exchange(state.refutation, nullptr));
+    }
   }
   const bool is_delivery_in_doubt = is_handover_delivery_in_doubt();
   const bool needs_repair = dependencies_.store.find_damaged_epoch().has_value();

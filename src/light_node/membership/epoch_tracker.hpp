@@ -27,8 +27,16 @@ class EpochTracker final : public TransportHandler {
     std::function<void(NodeId peer)> on_peer_epoch;
     /// Optional.
     std::function<Status(NodeId peer, const HaltMessage&)> on_halt_message;
-    /// Optional. Fails for a peer's hand-over, which is not verified yet, if it contradicts the node's chain.
-    std::function<Status(const Handover&)> check_handover;
+    /// Optional. The node rejects a peer's hand-over that this certificate contradicts.
+    std::function<std::optional<QuorumCertificate>()> find_highest_certificate;
+    /// Optional. Returns true once the node's chain has finalized a block during this process. From then on, the sender
+    /// of such a hand-over gets the certificate. Before, the node may itself be restored from a backup of a lost chain.
+    std::function<bool()> is_chain_running;
+    /// Optional. Gets the finality proof of a stored hand-over that a holder has refuted.
+    std::function<void(const FinalityProof&)> on_handover_refuted;
+    /// For a replica, whose chain may be a lost one. A holder that it can dial then gets hand-overs only from
+    /// send_handover(), unless this returns true for its index.
+    std::function<bool(uint32_t)> is_holder_current;
   };
 
   explicit EpochTracker(Dependencies dependencies);
@@ -39,6 +47,8 @@ class EpochTracker final : public TransportHandler {
 
   /// Submits a hand-over that this node has assembled.
   void add_handover(Handover handover) { queue_batch(std::nullopt, {std::move(handover)}); }
+  /// Sends the hand-over that ends `epoch`, if `peer` has reported that epoch and no batch is on its way.
+  void send_handover(NodeId peer, Epoch epoch);
   /// Gives the transport the members of the latest epoch, and tells the peers that the node runs it.
   void start_epoch();
   void note_progress();
@@ -64,6 +74,9 @@ class EpochTracker final : public TransportHandler {
     bool is_ignored = false;
     /// The statuses that it was sent and has not answered with a batch.
     uint32_t unanswered_status_count = 0;
+    /// The encoded HandoverRefutation that it has yet to get.
+    SharedBytes refutation;
+    bool has_sent_refutation = false;
   };
 
   struct Batch {
@@ -74,12 +87,18 @@ class EpochTracker final : public TransportHandler {
 
   Status handle_status(NodeId peer, const EpochStatus& status);
   Status handle_batch(NodeId peer, std::vector<Handover> handovers);
+  Status handle_refutation(NodeId peer, QuorumCertificate certificate);
+  /// Returns false, and rejects `batch`, if the node's highest certificate contradicts its first hand-over.
+  bool accept_unrefuted_batch(const Batch& batch);
   void send_status(NodeId peer);
   void queue_batch(std::optional<NodeId> sender, std::vector<Handover> handovers);
   void append_next_batch();
   void reject_batch(std::optional<NodeId> sender, const Error& error);
   void adopt_handovers(std::span<const Handover> handovers);
   void push_handovers();
+  void read_and_send_batch(NodeId peer, Peer& state, size_t size_max);
+  /// Restores a deleted file, updates the spare copy, and reads one record, in the background.
+  void scrub_handovers();
   void run_tick();
   bool is_handover_delivery_in_doubt() const;
   bool have_peers_stored_epoch() const;
@@ -100,7 +119,8 @@ class EpochTracker final : public TransportHandler {
   /// The encoded batch of the hand-over that leads to stored_epoch_; null until this process has stored one.
   SharedBytes latest_batch_;
   bool is_appending_ = false;
-  bool is_reading_ = false;
+  /// The jobs of read_and_send_batch().
+  uint32_t read_count_ = 0;
   std::optional<TimePoint> slot_change_time_;
   std::optional<TimePoint> release_change_time_;
   /// When a block last became final, or the node started.

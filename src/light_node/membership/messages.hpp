@@ -20,6 +20,12 @@ struct HandoverBatch {
   std::vector<Handover> handovers;
 };
 
+/// A running holder's answer to a batch whose first hand-over a recovery has replaced. The certificate is of the epoch
+/// that this hand-over ends, has a higher rank, and commits another block.
+struct HandoverRefutation {
+  QuorumCertificate certificate;
+};
+
 /// The view floor of the sender's recovery, or 0. A member that has a lower one answers with its own announcement, and
 /// one that has a higher one with that recovery.
 struct RecoveryAnnouncement {
@@ -39,7 +45,7 @@ struct GenerationAnnouncement {
 
 using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery, GenerationRequest,
                                  GenerationAnnouncement>;
-using MembershipMessage = std::variant<EpochStatus, HandoverBatch, HaltMessage>;
+using MembershipMessage = std::variant<EpochStatus, HandoverBatch, HaltMessage, HandoverRefutation>;
 
 inline SharedBytes encode_halt_message(HaltMessage message) {
   return encode_shared(MembershipMessage(std::move(message)));

@@ -43,8 +43,8 @@ bool ChainDiscarder::try_start_discard() {
   if (!is_allowed_) return false;
   if (std::exchange(has_started_, true)) return true;
   runtime_.logger.warn(
-      "a finality certificate conflicts with the stored headers: discarding them and the hand-overs, "
-      "because this validator has no voting record and has shown no final height");
+      "a certificate conflicts with the stored chain: discarding its headers and hand-overs, "
+      "because this validator has signed nothing and has shown no final height");
   const auto write_marker = [&file_system = runtime_.file_system, directory = data_directory_] {
     file_system.open_file(directory / marker_file_name, OpenMode::read_write_create)->sync();
     file_system.sync_directory(directory);

@@ -329,7 +329,8 @@ class ValidatorNode final : public Validator {
                  .role = NodeRole::validator,
                  .identity_key = identity_key_,
                  .create_engine = std::bind_front(&ValidatorNode::create_engine, this),
-                 .first_process_epoch = options_.first_process_epoch}) {
+                 .first_process_epoch = options_.first_process_epoch,
+                 .on_handover_refuted = [this](const FinalityProof&) { stores_.discarder->try_start_discard(); }}) {
     epochs_.start_engine();
   }
 
@@ -412,8 +413,10 @@ Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, con
   if (options.consensus.header_retention_count == 0) check_segment_ends(**header_store);
   auto confirmed_height = std::make_unique<ConfirmedHeight>(runtime, options.data_directory / "confirmed-height",
                                                             chain.chain_id, (*header_store)->get_last_header().height);
+  const std::optional<VotingRecord>& record = (*record_file)->get_initial_record();
+  const bool has_signed = record ? !is_record_unused(*record) : (*record_file)->exists();
   auto discarder = std::make_unique<ChainDiscarder>(runtime, options.data_directory,
-                                                    !(*record_file)->exists() && confirmed_height->get_height() == 0);
+                                                    !has_signed && confirmed_height->get_height() == 0);
   return std::make_unique<ValidatorNode>(
       runtime, options,
       ValidatorStores{std::move(*handover_store), std::move(*header_store), std::move(*record_file),

@@ -49,6 +49,14 @@ TEST_F(HandoverScenarioTest, ValidatorsThatStayNeitherAbstainNorJoinAndTheNewOne
   cluster.finish();
 }
 
+TEST_F(HandoverScenarioTest, HandoverHasASpareCopyWithinASecond) {
+  cluster.change_membership(make_validator_addition());
+  cluster.wait_until("validator 3 runs epoch 1", [&] { return get_validator(3).get_number("epoch") == 1; });
+  cluster.run_for(1s);
+  const DiskImage image = get_validator(3).back_up_disk().image;
+  EXPECT_TRUE(image.files.at("/data/handovers.spare") == image.files.at("/data/handovers"));
+}
+
 TEST_F(HandoverScenarioTest, LeaderCrashAtTheBoundary) {
   cluster.schedule_after_message(is_handover, [&leader = cluster.get_leader()] { leader.host.lose_power(); });
   cluster.change_membership(make_validator_addition());

@@ -31,10 +31,11 @@ class SurvivingReplicaTest : public ReplicaTest {
       member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
     }
     for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    governance = std::make_unique<RecoveryOperator>(cluster);
     cluster.run_for(5s);
   }
 
-  RecoveryDraft create_draft() { return governance.create_draft({.accepted_warnings = {"witnesses_missing"}}); }
+  RecoveryDraft create_draft() { return governance->create_draft({.accepted_warnings = {"witnesses_missing"}}); }
 
   void expect_no_import() {
     for (uint32_t index = 0; index < 4; ++index) {
@@ -45,9 +46,9 @@ class SurvivingReplicaTest : public ReplicaTest {
   /// The cluster's checkers fail if a final block is replaced.
   void expect_lossless_recovery() {
     const RecoveryDraft draft = create_draft();
-    EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+    EXPECT_THAT(governance->list_warnings(draft), ElementsAre("witnesses_missing"));
     EXPECT_EQ(draft.generation.value().start.generation.lock_height, replica_height);
-    ASSERT_TRUE(governance.apply_draft(draft));
+    ASSERT_TRUE(governance->apply_draft(draft));
     wait_for_progress(30s);
     replica.wait_until_current();
     expect_current_read();
@@ -56,7 +57,8 @@ class SurvivingReplicaTest : public ReplicaTest {
 
   std::vector<DiskBackup> backups;
   Height replica_height = 0;
-  RecoveryOperator governance{cluster};
+  /// Like the shipped command, it starts from the genesis, and learns only the epochs of the restored holders.
+  std::unique_ptr<RecoveryOperator> governance;
 };
 
 TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksOnceTheyAreSurveyed) {
@@ -68,6 +70,15 @@ TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksOnceTheyAreSurveyed) {
 TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksAcrossAMembershipChange) {
   apply_change({.producers = {{3, cluster.get_chain().membership.producers[3]}}});
   cluster.run_for(1s);
+  restore_members();
+  for (uint32_t index = 0; index < 4; ++index) EXPECT_EQ(get_holder(index).get_number("epoch"), 0);
+  expect_lossless_recovery();
+}
+
+TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksAcrossSeveralMembershipChanges) {
+  for (uint32_t index = 1; index < 4; ++index) {
+    apply_change({.producers = {{index, cluster.get_chain().membership.producers[index]}}});
+  }
   restore_members();
   expect_lossless_recovery();
 }
@@ -92,7 +103,7 @@ TEST_F(SurvivingReplicaTest, DraftWarnsWhileItsBlocksDoNotArrive) {
   faults.accept_request = [](uint32_t, Channel channel, ByteSpan message) {
     return channel != Channel::replication || !has_alternative_tag<ReplicationMessage, FinalBlocksChunk>(message);
   };
-  EXPECT_THAT(governance.list_warnings(create_draft()), Contains("blocks_unlisted"));
+  EXPECT_THAT(governance->list_warnings(create_draft()), Contains("blocks_unlisted"));
   expect_no_import();
   faults = {};
   expect_lossless_recovery();
@@ -125,7 +136,7 @@ TEST_F(SurvivingReplicaTest, ForgedAnswersAreNotImported) {
     };
     replica.host.restart();
     cluster.run_for(2s);
-    EXPECT_THAT(governance.list_warnings(create_draft()), Contains("blocks_unlisted"));
+    EXPECT_THAT(governance->list_warnings(create_draft()), Contains("blocks_unlisted"));
     expect_no_import();
   }
 }
@@ -138,7 +149,7 @@ TEST_F(SurvivingReplicaTest, ChainThatARecoveryHasGivenUpIsNotImported) {
   for (ClusterMember& member : cluster.get_members()) {
     if (member.get_id().role == NodeRole::validator) member.host.crash();
   }
-  ASSERT_TRUE(governance.apply_draft(draft));
+  ASSERT_TRUE(governance->apply_draft(draft));
   replica.start_if_stopped();
   create_draft();
   expect_no_import();
