@@ -1,7 +1,6 @@
 """A download selects its branch among stores of which one is still being filled."""
 
 from harness import wait_until
-from known_failure import expect_known_failure
 from object_store_case import ObjectStoreTestCase
 from object_stores import ThrottlingProxy, write_stores_file
 
@@ -38,5 +37,4 @@ class ObjectHeadTest(ObjectStoreTestCase):
         wait_until("the old store answers", old_store.has_bucket)
         write_stores_file(self.stores_file, self.servers)
         backup = self.download_backup()
-        with expect_known_failure("download takes a prefix of the chain for a later branch"):
-            self.assertGreaterEqual(backup["final_height"], height, backup)
+        self.assertGreaterEqual(backup["final_height"], height, backup)

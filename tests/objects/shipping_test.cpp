@@ -98,6 +98,15 @@ TEST_F(BranchTest, NewGenerationWinsAndChangesNoObjectOfTheLostChain) {
   EXPECT_EQ(download({.head = holder.get_name(1100)}).value().last_header, holder.header_store->get_last_header());
 }
 
+TEST_F(BranchTest, HeadOfALaggingStoreHidesNoLaterBlock) {
+  ship_chain(restored_holder, 0, 7);
+  // Generation 8 has lost no block. Its head is an ancestor of both branches.
+  ASSERT_EQ(restored_holder.create_shipper(get_store(1)).ship_next_blocks(1050, 8).value(), object_step_block_count);
+  const DownloadReport report = download().value();
+  EXPECT_EQ(report.last_header, restored_holder.header_store->get_last_header());
+  EXPECT_THAT(report.branch.other_heads, testing::ElementsAre(ChainHead{0, holder.get_name(1100)}));
+}
+
 TEST_F(BranchTest, BranchesOfOneGenerationNeedAChoice) {
   ship_chain(restored_holder);
   EXPECT_EQ(get_error_code(download()), "history_forked");
