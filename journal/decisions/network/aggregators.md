@@ -2,6 +2,8 @@
 
 2027-01-09.
 
+> Later: [Collectors, the bypass of relays and unverified sums](collectors-and-bypass.md) replace several of these choices.
+
 ## Problem
 
 A transfer waits for about two and a half vote rounds, and a round through relays crosses four home links. With hubs and direct links it took 170 ms, and the producers' 20 Mbit/s were used up.

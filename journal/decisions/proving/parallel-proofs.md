@@ -62,3 +62,12 @@ slot. Later, merges that avoided a "congested" link went to provers of other pro
 - A validator receives 8 to 10 Mbit/s in these runs. With `--relays`, the leader paces proofs to keep that under 0.6 Mbit/s. At the third row, `whir` on 320 provers
   then had a p99 of 59 s and finalized 112,000 a second. The pacing, and the eight unmerged proofs that wait for it, remain.
 - A block that is not full is still cut only once in the CPU time of a merged child, so a light load waits up to 6 s for its block.
+
+## Later: one proof in each extension
+
+2027-01-10. The relays need 3.9 s for a proof of `whir`, and a validator's budget allows one in 3.1 s, so the pacing stays. The 59 s came from what waited for it: an
+extension had four proofs, and so a pause of 16 s, and the next eight proofs were never merged. Now an extension has one proof, and all waiting proofs are merged in pairs, at 0.77 s a level.
+By calculation, a running total that absorbs all finished proofs at once would take 3.3 s a step, because a merge costs time for each child.
+
+With the command above and `--relays`, seeds 51 to 53 gave a p99 of 17.3, 17.6 and 18.8 s, at 0.50 Mbit/s for a validator. Seed 1, which I ran first, gave 17.0 s. I did not repeat the earlier run.
+That benchmark charges nothing for the proof's transfer, which would add about 0.15 s through aggregators and 1.9 s through relays.
