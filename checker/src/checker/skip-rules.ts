@@ -113,7 +113,9 @@ export class SkipRules {
       operation.kind === "import_ids" &&
       (mode !== "importing" ||
         operation.ids.some(({ id }) => this.findEarlierOutcome(sender, { id, attempt: 0 }, position)));
-    const wallet = this.authorityChanges.get(sender)?.findLast((change) => comparePositions(change, position) < 0);
+    // A refusal's lowest possible height can precede the opening, whose key is then the earliest that it can have seen.
+    const changes = this.authorityChanges.get(sender) ?? [];
+    const wallet = changes.findLast((change) => comparePositions(change, position) < 0) ?? changes[0];
     const expiryTimeMs = Number(transaction.expiry_time_ms ?? 0);
     const header = this.observations.headersByHeight.get(position.height);
     const timestampMs = position === END_OF_CHAIN ? this.highestTimestampMs : Number(header?.timestamp_ms ?? 0);
