@@ -23,7 +23,7 @@ Validators spent 13 of their 20 ms waiting for a core or for their protocol thre
 | **Collectors.** One producer of each site gets the sums and acknowledgements. | The certificate's hop from the leader disappears. The rules already let any producer use a quorum that has acknowledgements, so the model is unchanged. |
 | **Unverified sums**, until one is invalid | The collectors verify the total anyway. |
 | BLS caches the hash to the curve, and shares the squarings of both Miller loops | A validator hashed each ballot twice. |
-| Samples have four bits of delay for each validator | An aggregator that delayed votes by under 1 s was not left. Now the limit is about 0.2 s. It costs 8 kbit/s. |
+| Samples have four bits of delay for each validator | An aggregator that delayed votes by under 1 s was not left. Now the limit is about 0.2 s. It costs 8 kbit/s on each of a validator's three links, about what the bypass saves in announcements. |
 
 ## Results
 
@@ -46,6 +46,9 @@ The simulator has no queues for cores, so the bypass changed nothing in it (seed
 | `12921044` | 360 / 404, 348 / 380, 359 / 392 | 642 / 784, 638 / 789, 668 / 819 |
 | With collectors | 340 / 393, 340 / 372, 350 / 383 | 628 / 775, 624 / 783, 643 / 808 |
 | With unverified sums | 318 / 383, 336 / 367, 346 / 378 | 629 / 791, 620 / 781, 637 / 785 |
+
+`fan_out_benchmark --seconds 3 --warm-up-seconds 3` has 4,000 validators. One run of the first and the last build gave a median / worst of 286 / 309 and 269 / 301 ms from proof to finality.
+A validator received 0.52 and 0.53 Mbit/s, the busiest producer 12.7 and 8.8, and an aggregator's signature work fell from 54% of a core to 6%.
 
 ## Costs
 
