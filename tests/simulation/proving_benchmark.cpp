@@ -265,7 +265,7 @@ class ProvingBenchmark {
     SimulatedNetwork& network = simulator_.get_network();
     if (is_leader_killed()) members_[leader_index_].host.crash();
     if (fault == erased_leader) {
-      members_[leader_index_].host.get_file_system().erase();
+      members_[leader_index_].restore_disk({});
       simulator_.schedule(1s, [this] { members_[leader_index_].restart(); });
     }
     if (fault == paused_prover || fault == slow_and_paused_provers) get_prover(leader_index_ + 10).host.pause();
