@@ -372,7 +372,8 @@ void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
   if (job->second.size.transaction_count > 0) {
     measure_link(job->second, *dispatch, result.duration_ms * 1ms);
     provers_[prover_index].queue_ms = result.queue_ms;
-    tracker_.correct_queue_time(dispatch->assignment, result.queue_ms * 1ms);
+    latest_queue_time_ = result.queue_ms * 1ms;
+    tracker_.correct_queue_time(dispatch->assignment, latest_queue_time_);
   }
   verify_result(prover_index, std::move(result), job->second.extent);
 }
@@ -488,6 +489,10 @@ ProverReport ProverPool::compute_report(uint32_t owner_index) const {
                                     : context_.peers.get_status(owner_index).prover_thread_count;
   return {static_cast<uint16_t>(std::clamp(std::round(100.0 * thread_count / speed), 100.0, double{UINT16_MAX})),
           static_cast<uint32_t>(std::floor(queued_ms / speed))};
+}
+
+bool ProverPool::has_timely_prover() const {
+  return std::ranges::any_of(list_owned_provers(), [&](uint32_t index) { return !tracker_.is_late(index); });
 }
 
 uint32_t ProverPool::count_connected_threads() const {

@@ -65,6 +65,10 @@ class ProverPool {
   /// Describes the threads that the producer at `owner_index` offers.
   ProverReport compute_report(uint32_t owner_index) const;
   uint32_t count_connected_threads() const;
+  /// Returns true if an owned prover is connected and not late.
+  bool has_timely_prover() const;
+  /// Returns JobResult::queue_ms of the latest result for a witness.
+  Duration get_latest_queue_time() const { return latest_queue_time_; }
   bool is_connected(uint32_t prover_index) const { return provers_[prover_index].thread_count > 0; }
   StepTimer& get_timer() { return timer_; }
   const StepTimer& get_timer() const { return timer_; }
@@ -153,6 +157,7 @@ class ProverPool {
   WorkerTracker tracker_;
   StepTimer timer_{context_.runtime.scheduler};
   std::map<uint64_t, Job> jobs_;
+  Duration latest_queue_time_{};
   uint64_t job_count_ = 0;
   uint64_t task_count_ = 0;
   uint64_t repeated_job_count_ = 0;

@@ -194,7 +194,7 @@ std::optional<ChainExtension> ProvingService::find_extension(const BlockReferenc
 std::optional<Height> ProvingService::find_unleased_height() const {
   const Height height = std::max(get_proven_height(), leased_height_) + 1;
   // A process that has seen no grant may have started after this block's.
-  if (leased_height_ == 0 || provers_.count_owned_threads() == 0 || worker_.has_leases() ||
+  if (leased_height_ == 0 || !provers_.has_timely_prover() || worker_.has_leases() ||
       (are_provers_lent_ && table_.get_leased_count(context_.holder.self_index) > 0) ||
       table_.get_lessees().is_late(context_.holder.self_index) || !context_.is_provable(height) ||
       !context_.is_within_rewind_limit(height, get_proven_height()) || table_.has_leases_above(height - 1) ||
@@ -214,7 +214,9 @@ bool ProvingService::is_leader_stalling() const {
   const Duration serial_duration = (*answer_time - probe_.get_start_time()) * static_cast<int64_t>(weight + 1);
   const Duration timeout = std::min(table_.get_lessees().get_timeout(expected),
                                     std::max(stall_timeout_min, 2 * (expected + serial_duration)));
-  return context_.holder.get_time() - *answer_time > stall_lease_round_count * timeout &&
+  // Each repeated lease may wait behind the queue that the probe found. A prover or a leader can inflate that.
+  const Duration queue_time = std::min(provers_.get_latest_queue_time(), stall_timeout_min);
+  return context_.holder.get_time() - *answer_time > stall_lease_round_count * (timeout + queue_time) &&
          worker_.get_longest_running_time() < timeout;
 }
 
