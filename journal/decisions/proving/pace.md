@@ -1,5 +1,7 @@
 # Shares that follow each prover's pace
 
+> Later: [Provers are lent](shared-provers.md), and the model has a limit on cores.
+
 2027-01-10. It replaces the sizing of work in [one rule for lateness](lateness.md), and the second average of [small delays](small-delays.md).
 
 ## Problem

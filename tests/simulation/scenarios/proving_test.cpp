@@ -15,7 +15,7 @@ TEST(ProvingTest, SlowProverDoesNotDelayBlocksAtPeakLoad) {
   EXPECT_LT(report.latency_p99_ms, 120);
 }
 
-// With shares that ignored the pace of provers, the median was 246 ms and the p99 395 ms.
+// With shares that ignore the pace of provers, the median is 253 ms and the p99 351 ms.
 TEST(ProvingTest, HostsThatStallGetSmallerShares) {
   const auto report = run_proving_benchmark(
       {.warm_up_duration = 1s, .duration = 1s, .hosts = {.stall_share_max = 0.5, .charges_witnesses = true}});
