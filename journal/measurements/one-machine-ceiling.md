@@ -80,3 +80,17 @@ This host was slower than that of the runs in the decision's entry: the provers'
 No single thread is the limit: the protocol threads were 65% busy, and the commit threads together 79% of a core.
 
 The machine also built a backlog while only 75 to 86% busy. In the last run it kept up for 30 s, and then the admission credits refused 1.7 million transfers.
+
+I suspected that the credits held the rate below the capacity. Six alternating runs of `0eeb55ef` with 450,000 a second for 20 s, not audited, do not show that. The rate follows the CPU time
+of a transfer, which varied with the host's other guests, under either setting.
+
+| `queue_delay_max_ms` | Steal time | µs a transfer | Finalized/s during the load | p50 / p99, s | Refusals |
+|---|---|---|---|---|---|
+| 400, the default | 0.1% | 61 | 447,000 | 0.41 / 0.74 | 38,000 |
+| 3,000 | 0.1% | 63 | 442,000 | 0.61 / 0.90 | 0 |
+| 400 | 0.7% | 71 | 382,000 | 0.80 / 7.2 | 1.3 million |
+| 3,000 | 1.8% | 84 | 304,000 | 2.9 / 12.7 | 1.5 million |
+| 400 | 0.5% | 69 | 386,000 | 0.82 / 7.1 | 1.3 million |
+| 3,000 | 0.1% | 64 | 434,000 | 0.72 / 1.24 | 0 |
+
+The machine was 83 to 86% busy in all six. I do not know what keeps the rest idle.
