@@ -16,7 +16,7 @@ from definitions import SEEDS
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD_INPUTS = ["CHANGELOG.md", "CMakeLists.txt", "CMakePresets.json", "bench", "cmake", "examples", "packaging",
-                "src", "tests", "docs/test-vectors.json"]
+                "python", "src", "tests", "docs/test-vectors.json"]
 # Those of header files are last, because they rebuild the most.
 MUTATIONS = sorted((mutation for path in sorted(ROOT.glob("tests/mutation/areas/*.py"))
                     for mutation in runpy.run_path(str(path))["MUTATIONS"]),
@@ -39,6 +39,10 @@ def find_stale_entries():
         test_names.update(re.findall(r"def (test_\w+)", path.read_text()))
     return messages + [f"docs/reference/promises.md: the test {name} does not exist"
                        for name in documented_names if name not in test_names]
+
+
+class BuildError(Exception):
+    """A build command failed. The message has the command and its output."""
 
 
 class SourceCopy:
@@ -74,7 +78,7 @@ class SourceCopy:
         environment = {**os.environ, "CCACHE_BASEDIR": str(self.directory), "CCACHE_NOHASHDIR": "1"}
         result = subprocess.run(command, cwd=self.directory, env=environment, capture_output=True, text=True)
         if result.returncode != 0:
-            sys.exit(f"error: {' '.join(command)} failed in {self.directory}:\n{result.stdout}{result.stderr}")
+            raise BuildError(f"{' '.join(command)} failed in {self.directory}:\n{result.stdout}{result.stderr}")
 
     def find_failure(self, test):
         """Builds and runs `test`. Returns a summary of its failure, or None if it passes."""
@@ -99,12 +103,15 @@ class SourceCopy:
         return not failure
 
     def check_mutation(self, mutation):
-        """Returns True if every test of `mutation` fails with it."""
+        """Returns True if `mutation` compiles, and each of its tests fails with it."""
         path = self.directory / mutation.path
         source = path.read_text()
         path.write_text(source.replace(mutation.original, mutation.replacement))
         try:
             failures = [self.find_failure(test) for test in mutation.tests]
+        except BuildError as error:
+            print(f"INVALID {mutation.name} | does not compile | {error}", flush=True)
+            return False
         finally:
             path.write_text(source)
         for test, failure in zip(mutation.tests, failures):
@@ -153,4 +160,7 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    except BuildError as build_error:
+        sys.exit(f"error: {build_error}")
