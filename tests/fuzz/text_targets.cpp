@@ -1,7 +1,6 @@
 // The parsers of text. Where a formatter exists, what was parsed must survive formatting and parsing again.
 
 #include <boost/json/serialize.hpp>
-#include <fstream>
 
 #include "access/http_authentication.hpp"
 #include "access/token_registry.hpp"
@@ -16,8 +15,8 @@
 #include "deployment/genesis_accounts.hpp"
 #include "deployment/topology.hpp"
 #include "files/key_file.hpp"
+#include "fuzz/parser_target.hpp"
 #include "fuzz/recording.hpp"
-#include "fuzz/targets.hpp"
 #include "history/account_rows.hpp"
 #include "history/block_record.hpp"
 #include "http_api/http_parameters.hpp"
@@ -31,36 +30,12 @@
 #include "payout/spreadsheet_amount.hpp"
 #include "producer/settings.hpp"
 #include "sessions/settings.hpp"
-#include "support/temporary_directory.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
 namespace {
 
 namespace fs = std::filesystem;
-
-Bytes copy_bytes(std::string_view text) {
-  return {text.begin(), text.end()};
-}
-
-template <typename Parser>
-FuzzTarget make_parser_target(std::string name, std::string_view seed, Parser parse) {
-  return {std::move(name), [seed = copy_bytes(seed)] { return std::vector<Bytes>{seed}; },
-          [parse](ByteSpan input) { return parse(as_string_view(input)).has_value(); }};
-}
-
-/// For a parser that takes a path.
-template <typename Parser>
-FuzzTarget make_file_parser_target(std::string name, std::string_view seed, Parser parse) {
-  return make_parser_target(std::move(name), seed, [parse](std::string_view text) {
-    static const TemporaryDirectory directory;
-    const fs::path path = directory.get_path() / "input";
-    fs::remove(path);
-    std::ofstream(path) << text;
-    fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
-    return parse(path);
-  });
-}
 
 template <typename Value>
 bool are_values_equal(const Value& left, const Value& right) {
