@@ -1,5 +1,6 @@
 #include "ids/id_view.hpp"
 #include "ledger/id_fixture.hpp"
+#include "ledger/transition.hpp"
 
 namespace proofledger {
 namespace {
@@ -71,6 +72,11 @@ TEST_F(IdWitnessTest, CannotOmitTheGenerationOrTheSectionOfARecipient) {
   witness = honest;
   witness.accounts.back().sections.clear();
   EXPECT_EQ(replay_witness(), "witness_invalid");
+}
+
+// A witness also has any registry with a hash, which hides this rule from a replay.
+TEST_F(IdWitnessTest, TransferOfFormat2ReadsTheGenerationFromTheRegistry) {
+  EXPECT_TRUE(reads_registry(witness.transactions.front()));
 }
 
 TEST_F(IdWitnessTest, NoAlteredTrieByteIsAccepted) {

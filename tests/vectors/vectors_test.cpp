@@ -190,5 +190,19 @@ TEST_F(TestVectors, IdProofsHaveThePublishedValidity) {
   }
 }
 
+// The forged proof claims that a paid id is unused. Its account has no section, so only its hash exposes it.
+TEST_F(TestVectors, IdProofCannotPassALeafAsTheBaseHashOfAnAccountWithoutSections) {
+  const Hash state_root =
+      read_json<Hash>(published.at_pointer("/id_proofs/0/id_proof/finality/headers/0/state_root"), "").value();
+  std::map<std::string, IdProof> proofs;
+  for (const json::value& vector : published.at("id_proofs").as_array()) {
+    proofs.emplace(vector.at("name").as_string().c_str(),
+                   read_id_proof_json(vector.at("id_proof").at("proof")).value());
+  }
+  IdProof forged = proofs.at("leaf as the base hash");
+  forged.account = proofs.at("account without a section").account.value();
+  EXPECT_EQ(get_error_code(verify_id_proof(forged, state_root)), "id_proof_invalid");
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -88,8 +88,6 @@ class Payer::Run {
     size_t index = 0;
     /// The attempt to submit, or the one that was.
     uint16_t attempt = 0;
-    /// Of the last receipt. An older proof does not show the last attempt.
-    Height receipt_height = 0;
     /// Of the last transaction that this run submitted.
     Signature signature;
   };
@@ -176,8 +174,7 @@ class Payer::Run {
     return {};
   }
 
-  void handle_receipt(Step step, SubmissionResult receipt) {
-    step.receipt_height = receipt.get_height();
+  void handle_receipt(const Step& step, SubmissionResult receipt) {
     PaymentResult result =
         read_attempt_receipt(std::move(receipt), payer_.account_id_, payments_[step.index].id).value();
     if (result.status == PaymentState::failed || result.is_imported) {
@@ -196,12 +193,8 @@ class Payer::Run {
     return {};
   }
 
+  /// `last` shows the attempt of the step's receipt, because the client accepts no proof below a verified header.
   void resolve_attempt(Step step, PaymentResult& last) {
-    if (last.proof_height < step.receipt_height) {
-      repeat_cause_ = {"timeout",
-                       fmt::format("no producer proved the key's attempts at height {}", step.receipt_height)};
-      return unresolved_.push_back(step);
-    }
     KeyedPayment payment = payments_[step.index];
     // A call makes at most one attempt of its own that fails.
     if (step.attempt > 0 || last.receipt.transaction.signature == step.signature) payment.retries_failed = false;

@@ -30,6 +30,7 @@ Result<std::unique_ptr<HandoverStore>> HandoverStore::open(FileSystem& file_syst
                                                            const ChainContext& genesis_chain) {
   std::unique_ptr<HandoverStore> store(new HandoverStore(file_system, std::move(data_directory), genesis_chain));
   if (file_system.exists(store->directory_ / file_name)) {
+    // It also evicts the file from the page cache, which can have the writes of a failed sync.
     restore_unreadable_pages(file_system, store->directory_ / file_name);
     PROOFLEDGER_RETURN_IF_ERROR(store->open_log());
     PROOFLEDGER_RETURN_IF_ERROR(store->load_records());
@@ -72,7 +73,6 @@ void HandoverStore::update_spare() {
 
 // Signatures were verified before the records were written. The last header binds the result of all deltas.
 Status HandoverStore::load_records() {
-  log_->evict_from_cache(0);
   Membership membership = genesis_chain_->membership;
   std::optional<BlockHeader> base_header;
   uint64_t end_offset = RecordLog::first_record_offset;

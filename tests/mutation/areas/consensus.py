@@ -129,5 +129,5 @@ MUTATIONS = [
                               ("height", "tip.final_height <= lock_height"))),
     Mutation("aggregated-quorum-unverified", "src/light_node/overlay/sum_collector.cpp",
              "verify_quorum_signature(chain, digest, aggregate) ?", "!chain.voting_keys.empty() ?",
-             [make_scenario("AggregatorTest.ValidatorsLeaveAnAggregatorThatSendsAnInvalidSum")]),
+             [make_scenario("SingleAggregatorTest.InvalidSumOfAllValidatorsIsNoQuorum")]),
 ]

@@ -130,6 +130,23 @@ TEST_F(AggregatorTest, ValidatorsLeaveAnAggregatorThatSendsAnInvalidSum) {
   expect_aggregated_rounds();
 }
 
+class SingleAggregatorTest : public AggregatorTest {
+ protected:
+  SingleAggregatorTest() : AggregatorTest(1) {}
+};
+
+// No other aggregator's sum overlaps it, so only the verification of the total can reject it.
+TEST_F(SingleAggregatorTest, InvalidSumOfAllValidatorsIsNoQuorum) {
+  get_aggregator(0).restart("inflate-sums");
+  const uint64_t quorum_count = cluster.get_leader().get_number("aggregated_quorums_total");
+  cluster.run_for(4s);
+  EXPECT_THAT(cluster.get_leader().get_status().node_lists["faulty_aggregators"],
+              testing::ElementsAre(make_aggregator_id(0)));
+  // Honest sums of the open ballots may have been in flight.
+  EXPECT_LE(cluster.get_leader().get_number("aggregated_quorums_total"), quorum_count + pipeline_depth);
+  cluster.finish();
+}
+
 class AggregatorSampleTest : public AggregatorTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(AggregatorSampleTest, ValidatorsLeaveAnAggregatorThatDropsOrDelaysVotesAndNoOther) {
