@@ -13,6 +13,9 @@ constexpr uint64_t window_chunk_count = 8;
 constexpr Duration request_interval = 2s;
 /// Leaves space for a chunk and for the blocks that arrive meanwhile.
 constexpr uint64_t available_size_min = uint64_t{128} << 20;
+/// Covers an account without signers. Signers, like nonce data and ids, count against the allowance, so that a lying
+/// holder cannot claim their maximum for every account in a file that is loaded before it is verified.
+constexpr uint64_t account_base_size = 256;
 constexpr uint64_t initial_allowance = uint64_t{64} << 20;
 constexpr uint32_t allowance_increase_count_max = 10;
 static_assert(initial_allowance << (3 * allowance_increase_count_max) >= account_size_max * UINT32_MAX);
@@ -43,7 +46,7 @@ Status check_snapshot_info(const SnapshotInfo& info, const BlockHeader& header, 
 }
 
 uint64_t SnapshotDownloader::Request::get_size_max(uint32_t account_count) const {
-  return (account_fields_size_max * account_count) +
+  return (account_base_size * account_count) +
          (initial_allowance << (3 * std::min(oversized_download_count, allowance_increase_count_max)));
 }
 
