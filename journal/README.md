@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code
-when it was written, and a note under its title points to what has changed since. The [manual](../README.md#documentation) describes the
+when it was written, and a note under its title points to what has changed since. The [manual](../docs/README.md) describes the
 present.
 
 `decisions/` and `bugs/` have a directory for each area. A bug's entry says who found it, how it showed, its cause, its fix or why it is still open, and its test.
@@ -15,6 +15,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [client-idempotency-keys](decisions/clients/client-idempotency-keys.md): One stateless payer for one key or a million
 - [client-retries](decisions/clients/client-retries.md): When to resend or hedge a transaction
 - [confirmed-statements](decisions/clients/confirmed-statements.md): A statement needs two producers
+- [corporate-files](decisions/clients/corporate-files.md): Corporate files: xlsx and ISO 20022
 - [cursors-after-restores](decisions/clients/cursors-after-restores.md): Cursors and completeness after a restore
 - [http-batches](decisions/clients/http-batches.md): Batches and the outcome stream over HTTP
 - [http-connections](decisions/clients/http-connections.md): Tens of thousands of HTTPS connections
@@ -25,6 +26,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [payout-csv](decisions/clients/payout-csv.md): Reading spreadsheets without guessing
 - [payout-exactly-once](decisions/clients/payout-exactly-once.md): A payout log in the wallet's own nonces
 - [payout-repeats](decisions/clients/payout-repeats.md): Telling a new payment from an edited repeat
+- [python-and-webhooks](decisions/clients/python-and-webhooks.md): One verified stream for Python and webhooks
 - [read-challenges](decisions/clients/read-challenges.md): Holders sign the client's challenge
 - [replicas](decisions/clients/replicas.md): Replicas
 - [sdk-chain-head](decisions/clients/sdk-chain-head.md): The SDK follows one verified head
@@ -38,12 +40,14 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## decisions/consensus
 
 - [central-leader](decisions/consensus/central-leader.md): Preferring a central leader
+- [certified-backups](decisions/consensus/certified-backups.md): Backups end at a certificate
 - [consensus](decisions/consensus/consensus.md): Two vote rounds, a stable leader, and how a restarted validator rejoins
 - [custody-generations](decisions/consensus/custody-generations.md): Custody certificates name the generation
 - [generations](decisions/consensus/generations.md): Generations: the interval between a lossy recovery and its declaration
 - [halt-recovery](decisions/consensus/halt-recovery.md): Resuming after a third of the voting records is lost
 - [locks-without-proofs](decisions/consensus/locks-without-proofs.md): Locks without proofs: validators claim them
 - [lost-addresses](decisions/consensus/lost-addresses.md): Lost addresses: retire kept wallets, and suspend openings
+- [lost-handovers](decisions/consensus/lost-handovers.md): Hand-overs of a lost chain
 - [model-checking](decisions/consensus/model-checking.md): Keeping the search exhaustive, and the two faults that it found
 - [overlap](decisions/consensus/overlap.md): Running the first vote round while the block is proven
 - [replica-import](decisions/consensus/replica-import.md): Importing the final blocks of a replica
@@ -77,6 +81,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [rules-version-3](decisions/ledger/rules-version-3.md): Execution rules, version 3
 - [shared-keys](decisions/ledger/shared-keys.md): Sharing the keys, and loading the state in parallel
 - [signatures](decisions/ledger/signatures.md): Ed25519 with AVX-512
+- [signers-and-recovery](decisions/ledger/signers-and-recovery.md): Signers, hot keys and key recovery
 - [state-tree](decisions/ledger/state-tree.md): The state tree, rollback and finalized reads
 - [status-serving](decisions/ledger/status-serving.md): Serving the statuses of single payments
 - [transaction-kinds](decisions/ledger/transaction-kinds.md): Atomic transfers, supply and freezing
@@ -92,6 +97,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## decisions/network
 
 - [aggregators](decisions/network/aggregators.md): Aggregators
+- [collectors-and-bypass](decisions/network/collectors-and-bypass.md): Collectors, the bypass of relays, and unverified sums
 - [fan-out](decisions/network/fan-out.md): Relays against direct links, and overlapping aggregates
 - [transport](decisions/network/transport.md): TLS, simultaneous dials and home link emulation
 - [vote-hubs](decisions/network/vote-hubs.md): Returning votes through the fastest relays
@@ -107,6 +113,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/ordering
 
+- [admission-cpu](decisions/ordering/admission-cpu.md): The producer's CPU time at 600,000 transfers a second
 - [admission-credits](decisions/ordering/admission-credits.md): Admission: credits from each stage's queue time
 - [admission-jitter](decisions/ordering/admission-jitter.md): Admission: jitter is not a queue
 - [admission-pacing](decisions/ordering/admission-pacing.md): Overload: pace the lanes
@@ -131,6 +138,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [prover-jobs](decisions/proving/prover-jobs.md): One witness and one job for each prover
 - [range-pipelining](decisions/proving/range-pipelining.md): Why execution is not pipelined by range
 - [segment-size](decisions/proving/segment-size.md): Segment size, merge arity and block interval
+- [shared-provers](decisions/proving/shared-provers.md): Lent provers, reported queues and unsplit jobs
 - [slow-lessees](decisions/proving/slow-lessees.md): Why a block waited for the slowest of 16 lessees
 - [small-delays](decisions/proving/small-delays.md): Earlier signs of a slow worker
 - [tail-limit](decisions/proving/tail-limit.md): Sizing the tail for slow proofs
@@ -154,9 +162,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/testing
 
+- [audit-cost](decisions/testing/audit-cost.md): What an audit costs
 - [error-codes](decisions/testing/error-codes.md): Error codes that the compiler checks
 - [forked-histories](decisions/testing/forked-histories.md): Checking histories with keys and lossy restores
 - [fuzzing](decisions/testing/fuzzing.md): Fuzzing decoders and live traffic
+- [generator-lag](decisions/testing/generator-lag.md): Why the load generator lagged
 - [history-checker](decisions/testing/history-checker.md): Checking recorded histories of real clusters
 - [inner-loop](decisions/testing/inner-loop.md): Checking only what a change touches
 - [mutation-testing](decisions/testing/mutation-testing.md): Showing that each safety test can fail
@@ -181,6 +191,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [payday](measurements/payday.md): Payday for 50,000 apps
 - [reference-deployment](measurements/reference-deployment.md): The first runs with 4,000 validators
 - [seed-ranges](measurements/seed-ranges.md): What large ranges of random seeds found
+- [where-the-time-goes](measurements/where-the-time-goes.md): Where the time goes at full size
 
 ## reviews
 
@@ -194,6 +205,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [final-recorded-histories](reviews/final-recorded-histories.md): Recorded histories after the last protocol change
 - [idempotency-keys-review](reviews/idempotency-keys-review.md): Review of the tests and limits that changed with idempotency keys
 - [import-and-draft-limits](reviews/import-and-draft-limits.md): Review of the limits on imports and old drafts
+- [independent-check-of-0.3](reviews/independent-check-of-0.3.md): Independent check of version 0.3
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
 - [kept-payments-and-replica-import](reviews/kept-payments-and-replica-import.md): Review of the rule for kept payments, and of the tests that changed with it
 - [reservations-halts-and-upgrades](reviews/reservations-halts-and-upgrades.md): Check of reservations, reads during a halt, object storage and upgrades
@@ -255,6 +267,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [complete-backup-of-unmounted-volumes](bugs/backup/complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
 - [complete-backup-without-certificates](bugs/backup/complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete
 - [complete-backup-without-history](bugs/backup/complete-backup-without-history.md): A backup without any block was complete
+- [download-took-a-lagging-head](bugs/backup/download-took-a-lagging-head.md): A download took the head of a lagging store for the end of the chain
 - [repaired-handover-reported-corrupt](bugs/backup/repaired-handover-reported-corrupt.md): A repaired hand-over made every later backup incomplete
 - [restore-of-unreadable-files](bugs/backup/restore-of-unreadable-files.md): `restore` reported an incomplete backup as complete
 - [restore-refused-store-volumes](bugs/backup/restore-refused-store-volumes.md): `restore` refused an empty store on its own volume

@@ -1,6 +1,6 @@
 # Contradictions between the documents, and limits of the promises
 
-A model reviewer listed where two documents disagreed, and where a promise has a condition that the requirements do not name.
+A model reviewer listed where two documents disagreed, and where a promise has a condition that the project's goals do not name.
 
 ## Contradictions
 

@@ -5,7 +5,7 @@ so no duration here is a measurement. The programs were those of `12921044` at f
 
 ## Promises and their evidence
 
-The brief's five promises are the first rows. [The reference](../../docs/reference/promises.md) has the assumptions, and [the checker's page](../../docs/internals/history-checker.md) each check.
+The five core promises are the first rows. [The reference](../../docs/reference/promises.md) has the assumptions, and [the checker's page](../../docs/internals/history-checker.md) each check.
 
 | Promise | Evidence | Result |
 |---|---|---|
@@ -68,7 +68,7 @@ Only those from 0.2.1 ran again at `dd60a6e8`, which changed the accounts and tr
 
 ## Findings
 
-The owners fixed all of them.
+All of them are fixed.
 
 | Finding | Test |
 |---|---|

@@ -9,7 +9,7 @@ faster leader replacement. The checker knew none of the new transactions, and ha
 
 ### Promises
 
-The list comes from the requirements and from the pages on currencies, the client protocol, sharding, halt recovery and backups. The four
+The list comes from the project's goals and from the pages on currencies, the client protocol, sharding, halt recovery and backups. The four
 promises on currencies were missing from [the table](../../docs/reference/promises.md), and now have rows.
 
 | Promise | Evidence in this check |

@@ -1,6 +1,6 @@
 # An archive could leave while the producers pruned for the first time
 
-**Found by** the maintainers, in simulator seed 1005935 at `524de21`.
+**Found** in simulator seed 1005935 at `524de21`.
 
 **Symptom.** The producers pruned their first segment, and the removal of one of four archives became final 0.4 s later. Three
 copies remained, so the next disk replacement left two.

@@ -1,6 +1,6 @@
 # `token issue` wrote through a symbolic link at the registry's temporary path
 
-**Found by.** A model tester reported the lead, and a model developer reproduced it.
+**Found by.** A model tester suspected it, and a model developer reproduced it.
 
 **Symptom.** With a symbolic link at `tokens.json.tmp`, `token issue` overwrote the link's target with the registry.
 

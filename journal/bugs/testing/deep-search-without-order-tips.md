@@ -1,6 +1,6 @@
 # A deep model search failed, because it checked progress without order tips
 
-**Found by** the maintainers, with `spec/check.sh --deep`. `deep_all_restarts` violated `is_progress_possible`, at `e7bac0a` too.
+**Found** with `spec/check.sh --deep`. `deep_all_restarts` violated `is_progress_possible`, at `e7bac0a` too.
 
 **Cause.** The search predates the first vote round, and had `PROGRESS` without `ORDERING`. Without that flag, the model lets a
 validator lock a block that no certificate has ordered, which the code refuses. An honest leader inherits only ordered blocks, so it

@@ -1,6 +1,6 @@
 # Three safety rules had no test that failed without them
 
-**Found by** the maintainers, in a full mutation run at `524de21`: 145 of 148 mutations were caught.
+**Found** in a full mutation run at `524de21`: 145 of 148 mutations were caught.
 
 **Cause.** The rules were intact. Later rules had changed the scenarios of their tests, so that those passed without them.
 

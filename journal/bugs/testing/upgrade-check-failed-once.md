@@ -1,6 +1,6 @@
 # The upgrade check from 0.1.0 failed once
 
-**Found by** the maintainers at `b314fc2`, at a load average of about 150 on 32 cores. The failed assertion's text was not kept.
+**Found** at `b314fc2`, at a load average of about 150 on 32 cores. The failed assertion's text was not kept.
 The balances showed that the check had ended while it compared the receipts or sent the conflicts, and the kept data was right.
 
 **Seen again** by a model tester at `12921044`, from 0.1.0 and in that phase: `'cancelled' != 'applied'`.

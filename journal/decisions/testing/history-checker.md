@@ -108,7 +108,7 @@ Episodes with a single fault in the four random runs without link emulation.
 
 ## Second round: epochs and the HTTP API
 
-The promises were listed again from the requirements and the docs, without the source. The checker then knew only epoch 0 and single
+The promises were listed again from the project's goals and the docs, without the source. The checker then knew only epoch 0 and single
 submissions, and its local cluster had no tokens.
 
 | Promise that had no check | Now | Still only in other tests |
