@@ -45,10 +45,12 @@ Status SumCollector::add_sum(uint32_t aggregator_index, VoteSum sum) {
     return make_error("vote_sum_invalid", "sum has {} signers, expected one or more distinct validators",
                       sum.signers.size());
   }
+  // Must precede is_refused(): it clears the expired faults, and a follower has no other call of it.
+  const AggregationFaults& faults = get_faults();
   if (is_refused(aggregator_index, sum)) return {};
   sampler_.add_sum(aggregator_index, sum);
   const auto entry = ballots_.find(sum.digest);
-  if (entry == ballots_.end() || entry->second.has_quorum || contains_any(faults_.excluded_voters, sum)) {
+  if (entry == ballots_.end() || entry->second.has_quorum || contains_any(faults.excluded_voters, sum)) {
     return {};
   }
   Ballot& ballot = entry->second;
