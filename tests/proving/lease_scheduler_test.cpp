@@ -177,6 +177,49 @@ TEST_F(LeaseSchedulerTest, ReportedQueueShrinksTheNextLease) {
 }
 
 /// Producers 1 and 5 share a failure domain.
+/// A clock that advances within an event, as a real one does.
+class AdvancingClock final : public Scheduler {
+ public:
+  explicit AdvancingClock(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  /// Adds an hour to the time of all reads after the next `read_count`.
+  void advance_after_reads(int read_count) { remaining_read_count_ = read_count; }
+  bool has_advanced() const { return remaining_read_count_ < 0; }
+
+  TimePoint get_time() const override { return scheduler_.get_time() + (--remaining_read_count_ < 0 ? 1h : 0h); }
+  uint64_t get_wall_time_ms() const override { return scheduler_.get_wall_time_ms(); }
+  void schedule(Duration delay, Callback callback) override { scheduler_.schedule(delay, std::move(callback)); }
+  JobQueue& create_job_queue(std::string_view name, unsigned thread_count) override {
+    return scheduler_.create_job_queue(name, thread_count);
+  }
+
+ private:
+  Scheduler& scheduler_;
+  mutable int remaining_read_count_ = INT_MAX;
+};
+
+TEST_F(LeaseSchedulerTest, LeasesABlockWhileTheLivenessTimeoutOfItsLesseesExpires) {
+  append_block(400);
+  bool has_expired = true;
+  for (int read_count = 0; has_expired; ++read_count) {
+    AdvancingClock clock(runtime.scheduler);
+    const Runtime peer_runtime{clock,          transport,          runtime.file_system,
+                               runtime.random, runtime.cpu_burner, runtime.logger};
+    PeerTable expiring_peers(peer_runtime, producer_count, 0);
+    for (uint32_t index = 0; index < producer_count; ++index) expiring_peers.set_status(index, peers.get_status(index));
+    HolderContext holder{runtime, context.chain, 0, key, expiring_peers, [] {}};
+    ProvingContext expiring_context{holder, costs, pipeline, provers, proofs};
+    LeaseTable empty_table(expiring_context);
+    size_t lease_count = 0;
+    LeaseScheduler leader(expiring_context, empty_table, merger, 1,
+                          [&](const LeaseGrant& grant) { lease_count += grant.leases.size(); });
+    clock.advance_after_reads(read_count);
+    leader.update(0);
+    EXPECT_GT(lease_count, 0) << "read_count " << read_count;
+    has_expired = clock.has_advanced();
+  }
+}
+
 class LendingTest : public LeaseSchedulerTest {
  protected:
   LendingTest() : LeaseSchedulerTest(8) {}

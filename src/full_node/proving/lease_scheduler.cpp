@@ -264,8 +264,10 @@ std::optional<uint32_t> LeaseScheduler::find_borrower(uint32_t owner_index, Heig
   std::vector<uint32_t> indexes;
   std::vector<LesseeDelay> delays;
   for (const uint32_t index : holder.chain->leader_candidates) {
+    // is_responsive() reads the clock, so a second call could omit the owner.
     if (producers[index].failure_domain != producers[owner_index].failure_domain ||
-        !holder.peers.is_responsive(index) || holder.peers.get_status(index).prover_thread_count == 0) {
+        (index != owner_index && !holder.peers.is_responsive(index)) ||
+        holder.peers.get_status(index).prover_thread_count == 0) {
       continue;
     }
     indexes.push_back(index);
