@@ -3,12 +3,15 @@
 import shutil
 import signal
 
-from harness import wait_until
+from harness import poll_until, wait_until
+from known_failure import expect_known_failure
 from restore_case import RestoreTestCase
 from test_voting_records import run_daemon
 from upgrade_case import NEXT_RELEASE, UpgradeTestCase
 
 HOLDER = "producer-0"
+CURRENT_HOLDER = "producer-1"
+PROVER = "prover-0"
 REPLICA = "replica-0"
 VALIDATOR = "validator-0"
 
@@ -19,12 +22,18 @@ class LostChainTest(RestoreTestCase):
         self.assert_payment_applies(self.cluster)
         self.back_up_holder(HOLDER)
 
-    def fetch_validator_height(self, field):
-        """Returns 0 while the validator does not answer."""
+    def fetch_status_number(self, name, field):
+        """Returns 0 while the node `name` does not answer."""
         try:
-            return self.cluster.fetch_node_status(VALIDATOR)[field]
+            return self.cluster.fetch_node_status(name)[field]
         except ConnectionError:
             return 0
+
+    def change_membership(self):
+        cluster, change_file = self.cluster, self.get_path("change.json")
+        cluster.run_command("membership", "draft", change_file, stake=[f"validator-{index}=2" for index in range(4)])
+        cluster.run_command("membership", "sign", change_file, key_file=cluster.directory / "governance.key")
+        cluster.run_command("membership", "submit", change_file, "--from", 5)
 
     def create_lost_backup(self):
         """Leaves a stopped cluster whose chain has replaced the last payment of the backup. Returns its height."""
@@ -43,33 +52,74 @@ class LostChainTest(RestoreTestCase):
             shutil.rmtree(self.get_data_directory(name))
         return lost_height
 
-    def assert_validator_leaves_lost_chain(self, lost_height, stopped_names=()):
+    def give_lost_chain_to_validator(self, lost_height):
+        """Leaves only VALIDATOR running, and HOLDER erased."""
         cluster = self.cluster
         cluster.run_command("restore", self.get_path("lost-backup"), node=HOLDER)
         for name in (HOLDER, VALIDATOR):
             cluster.restart_node(name)
         wait_until(f"{VALIDATOR} has the lost header",
-                   lambda: self.fetch_validator_height("last_header_height") >= lost_height)
+                   lambda: self.fetch_status_number(VALIDATOR, "last_header_height") >= lost_height)
         cluster.kill_node(HOLDER)
         shutil.rmtree(self.get_data_directory(HOLDER))
+
+    def assert_validator_leaves_lost_chain(self, lost_height, stopped_names=()):
+        cluster = self.cluster
+        self.give_lost_chain_to_validator(lost_height)
         for node in cluster.list_nodes():
             if node["name"] not in (VALIDATOR, *stopped_names):
                 cluster.restart_node(node["name"])
         height = int(self.assert_payment_applies(cluster)["height"])
         wait_until(f"{VALIDATOR} has the current chain",
-                   lambda: self.fetch_validator_height("finalized_height") >= height)
+                   lambda: self.fetch_status_number(VALIDATOR, "finalized_height") >= height)
 
     def test_empty_validator_leaves_the_lost_chain_of_a_restored_holder(self):
         self.assert_validator_leaves_lost_chain(self.create_lost_backup())
 
     def test_empty_validator_leaves_the_hand_over_of_a_lost_chain(self):
-        cluster, change_file = self.cluster, self.get_path("change.json")
-        cluster.run_command("membership", "draft", change_file, stake=[f"validator-{index}=2" for index in range(4)])
-        cluster.run_command("membership", "sign", change_file, key_file=cluster.directory / "governance.key")
-        cluster.run_command("membership", "submit", change_file, "--from", 5)
+        cluster = self.cluster
+        self.change_membership()
         # The validator would give its hand-over to the erased holder, which has no certificate to refute it.
         self.assert_validator_leaves_lost_chain(self.create_lost_backup(), stopped_names=[HOLDER])
         self.assertEqual(cluster.fetch_node_status(VALIDATOR)["epoch"], 0)
+
+    def test_erased_holder_leaves_the_hand_over_of_a_lost_chain(self):
+        cluster = self.cluster
+        self.change_membership()
+        lost_height = self.create_lost_backup()
+        self.give_lost_chain_to_validator(lost_height)
+        cluster.restart_node(HOLDER)
+        wait_until(f"{HOLDER} has the hand-over of {VALIDATOR}", lambda: self.fetch_status_number(HOLDER, "epoch") == 1)
+        for node in cluster.list_nodes():
+            if node["name"] not in (HOLDER, VALIDATOR):
+                cluster.restart_node(node["name"])
+        # Clients and provers take the hand-over from HOLDER, so no payment can show the current chain.
+        wait_until(f"{CURRENT_HOLDER} has the current chain",
+                   lambda: self.fetch_status_number(CURRENT_HOLDER, "finalized_height") > lost_height)
+        has_current_chain = poll_until(lambda: self.fetch_status_number(HOLDER, "finalized_height") > lost_height, 3)
+        with expect_known_failure("an erased holder stays in the epoch of a lost hand-over"):
+            self.assertTrue(has_current_chain)
+
+    def test_prover_leaves_the_hand_over_of_a_lost_chain(self):
+        cluster = self.cluster
+        self.change_membership()
+        self.create_lost_backup()
+        cluster.run_command("restore", self.get_path("lost-backup"), node=HOLDER)
+        for name in (HOLDER, PROVER):
+            cluster.restart_node(name)
+        wait_until(f"{PROVER} has the hand-over of {HOLDER}", lambda: self.fetch_status_number(PROVER, "epoch") == 1)
+        cluster.kill_node(HOLDER)
+        for node in cluster.list_nodes():
+            if node["name"] not in (HOLDER, PROVER):
+                cluster.restart_node(node["name"])
+        has_current_epoch = poll_until(lambda: cluster.fetch_node_status(PROVER)["epoch"] == 0, 3)
+        with expect_known_failure("a prover stays in the epoch of a lost hand-over, and so halts the chain"):
+            self.assertTrue(has_current_epoch)
+
+        cluster.kill_node(PROVER)
+        shutil.rmtree(self.get_data_directory(PROVER))
+        cluster.restart_node(PROVER)
+        self.assert_payment_applies(cluster)
 
     def test_validator_with_an_unused_record_leaves_the_lost_chain(self):
         lost_height = self.create_lost_backup()
