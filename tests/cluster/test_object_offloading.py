@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import format_payment_path, send_http_request, wait_until
+from harness import Command, format_payment_path, send_http_request, wait_until
 from object_store_case import OFFLOADING_SETTINGS, ObjectStoreTestCase
 from object_stores import write_stores_file
 from test_diagnose import wait_for_diagnosis
@@ -17,6 +17,29 @@ class ObjectOffloadingTest(ObjectStoreTestCase):
     def has_payment(self, name):
         return self.fetch_payment(name)[1].get("height") == self.payment["height"]
 
+    def assert_statement_has_payment(self, statement):
+        self.assertIn(self.payment["height"], [entry["height"] for entry in statement["entries"]])
+
+    def list_history_heights(self):
+        return sorted(self.get_number(name, "history_height") for name in NAMES)
+
+    def request_statement_during_backfill(self):
+        """Returns None for a retryable refusal, which must coincide with progress of the backfill."""
+        # A statement needs two complete indexes.
+        second_height = self.list_history_heights()[-2]
+        result = Command("wallet", "statement", cluster=self.cluster.directory, wallet=1, json=True).wait_for_result()
+        if "error" not in result:
+            return result
+        self.assertIn(result["error"]["code"], ["index_lagging", "answer_unconfirmed"], result)
+        self.assertGreater(self.list_history_heights()[-2], second_height, result)
+        return None
+
+    def assert_backfill_completes(self):
+        """No holder has an index after the restore, so each executes all blocks again, reading them from the stores."""
+        self.assert_statement_has_payment(wait_until("a statement arrives", self.request_statement_during_backfill))
+        height = max(self.get_number(name, "finalized_height") for name in NAMES)
+        wait_until("every index is complete", lambda: self.list_history_heights()[0] >= height)
+
     def assert_holders_serve_the_payment(self):
         for name in NAMES:
             wait_until(f"{name} serves the payment", lambda: self.has_payment(name))
@@ -25,8 +48,6 @@ class ObjectOffloadingTest(ObjectStoreTestCase):
         self.assertEqual(repetition["height"], self.payment["height"])
         self.assertTrue(self.cluster.verify_receipt(self.get_path("receipt"))["ok"])
         self.get_path("receipt").unlink()
-        statement = self.cluster.run_command("wallet", "statement", wallet=1)
-        self.assertIn(self.payment["height"], [entry["height"] for entry in statement["entries"]])
 
     def offload_first_segment(self):
         self.servers[2].kill()
@@ -65,6 +86,7 @@ class ObjectOffloadingTest(ObjectStoreTestCase):
         self.payment = self.assert_payment_applies(self.cluster, idempotency_key="old")
         self.offload_first_segment()
         self.assert_holders_serve_the_payment()
+        self.assert_statement_has_payment(self.cluster.run_command("wallet", "statement", wallet=1))
         self.damage_and_repair_objects()
 
         self.cluster.kill_node(NAMES[1])
@@ -86,4 +108,5 @@ class ObjectOffloadingTest(ObjectStoreTestCase):
         self.restore_holders()
         self.recover_cluster()
         self.assert_holders_serve_the_payment()
+        self.assert_backfill_completes()
         self.assert_audit_passes(self.cluster)
