@@ -196,6 +196,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## reviews
 
 - [apps-and-repaired-tests](reviews/apps-and-repaired-tests.md): Check of replicas, subscriptions and tokens, and review of the repaired tests
+- [certified-backups-and-late-changes](reviews/certified-backups-and-late-changes.md): Review of the loss that certified backups leave, and of nine late changes
 - [changed-tests-review](reviews/changed-tests-review.md): A review of the tests that changed after version 0.2.0
 - [curve-and-test-review](reviews/curve-and-test-review.md): A review of the curve code and of replaced tests
 - [custody-generations-and-lock-claims](reviews/custody-generations-and-lock-claims.md): Review of custody generations and lock claims
@@ -208,6 +209,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [independent-check-of-0.3](reviews/independent-check-of-0.3.md): Independent check of version 0.3
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
 - [kept-payments-and-replica-import](reviews/kept-payments-and-replica-import.md): Review of the rule for kept payments, and of the tests that changed with it
+- [mutations-seeds-and-parsers](reviews/mutations-seeds-and-parsers.md): Mutations, long simulations, changed tests and parsers before version 0.3
 - [reservations-halts-and-upgrades](reviews/reservations-halts-and-upgrades.md): Check of reservations, reads during a halt, object storage and upgrades
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests

@@ -87,3 +87,18 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
 
 On a shared machine, 2,000 seeds from 61,000,000 ran at `895cc621`, and one failed through [a fault of the checker](../bugs/testing/twin-inherits-skipped-headers.md).
 At `d67ebffe`, after the last change of the protocol, 3,000 seeds from 62,000,000 passed.
+
+## With signers, lent provers and collectors in every site
+
+A model ran these on a machine with 32 cores and a load of 60 to 130. A seed took about 7 CPU seconds, so the ranges are small. None violated a safety check.
+
+| Commit | Options | First seed | Run | Failed |
+|---|---|---|---|---|
+| `bd6aa8fb` | | 70,000,000 | 400 | 0 |
+| `dd60a6e8` | `--keys` | 71,000,000 | 39 | 0 |
+| `47253162` | | 72,000,000 | 195 | 0 |
+| `47253162` | `--sites --keys --replicas` | 73,000,000 | 19 | 1 |
+
+Seed 73000005 reached the limit of 600 CPU seconds. It has 64 validators. A replay of 75 s reached virtual second 89 and height 1,395, while it replaced the
+holders' disks in turn. That resembles the slow seeds of `9baf0ca` above, but it was not run to its end.
+Three later fixes, of the lease scheduler, the sum collector and the snapshot download, had no range.
