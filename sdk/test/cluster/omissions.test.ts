@@ -82,7 +82,7 @@ async function readLastPage(client: Client, range: StatementRange = {}): Promise
   return lastPage ?? assert.fail();
 }
 
-void describe("a producer that omits entries", { concurrency: true }, () => {
+void describe("a producer that omits entries", () => {
   const cluster = new Cluster();
   let ledger: StreamedOutcome[];
   /** Of the account: the credits, a debit that cancels the last one out, and a failure. */
@@ -121,22 +121,28 @@ void describe("a producer that omits entries", { concurrency: true }, () => {
     "the last entry, a failure": [creditCount + 1],
     "every entry": Array.from({ length: creditCount + 2 }, (_, index) => index),
   };
-  for (const [description, indexes] of Object.entries(omissions)) {
-    for (const urlCount of [2, 5]) {
-      test(`as one of ${urlCount} URLs does not hide ${description}`, async (context) => {
-        const create = () => createClient(context, urlCount, indexes);
-        const listCursors = (outcomes: StreamedOutcome[]) => outcomes.map(({ cursor }) => cursor);
-        assert.deepEqual(listCursors(await readStream(await create(), { account })), listCursors(expected));
-        assert.deepEqual(listCursors(await readStream(await create(), {})), listCursors(ledger));
-        const entries = await readEntries(await create(), { pageSize: 7 });
-        assert.deepEqual(
-          entries.map(({ entry }) => formatPosition(entry)),
-          expected.map(formatPosition),
-        );
-        assert.equal(entries.at(-1)?.balance, String(openingBalance + BigInt(creditCount - 1)));
-      });
-    }
 
+  void describe("with long timeouts", { concurrency: true }, () => {
+    for (const [description, indexes] of Object.entries(omissions)) {
+      for (const urlCount of [2, 5]) {
+        test(`as one of ${urlCount} URLs does not hide ${description}`, async (context) => {
+          const create = () => createClient(context, urlCount, indexes);
+          const listCursors = (outcomes: StreamedOutcome[]) => outcomes.map(({ cursor }) => cursor);
+          assert.deepEqual(listCursors(await readStream(await create(), { account })), listCursors(expected));
+          assert.deepEqual(listCursors(await readStream(await create(), {})), listCursors(ledger));
+          const entries = await readEntries(await create(), { pageSize: 7 });
+          assert.deepEqual(
+            entries.map(({ entry }) => formatPosition(entry)),
+            expected.map(formatPosition),
+          );
+          assert.equal(entries.at(-1)?.balance, String(openingBalance + BigInt(creditCount - 1)));
+        });
+      }
+    }
+  });
+
+  // One at a time: all clients verify on one thread, so the CPU time of other tests would count against short timeouts.
+  for (const [description, indexes] of Object.entries(omissions)) {
     test(`as the only URL fails a stream of the whole ledger without ${description}`, async (context) => {
       const yielded: string[] = [];
       const readLedger = async () => {
