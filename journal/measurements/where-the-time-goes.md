@@ -79,3 +79,81 @@ A probe with all cores busy had found at most 12% of steal time on the hosts of 
 - **Then came a tail, of queues and not of slow machines.** The last lessee most often had no steal time and an ordinary share, and had started 57 to 82 ms late. Merges and their hops added 40 ms at the lessees, and 74 ms after the last lease.
 - **In every other phase the last producers were the three with about 40% of steal time.** They trailed by 100 to 170 ms, which their own clients wait for.
 - **Validators mostly waited for the network**: 55 of the 89 ms until the median vote. A round took 181 ms against 93, and a proven block waited 41 ms for the next one.
+
+## After the changes
+
+Commit `dd60a6e8` adds [lent provers](../decisions/proving/shared-provers.md), [collectors and unverified sums](../decisions/network/collectors-and-bypass.md) and [cheaper admission](../decisions/ordering/admission-cpu.md).
+Those entries have each change by itself, mostly in simulation. Here they are together, on 124 new hosts of the same type. The producers, aggregators and provers got the hosts with the least steal time in a probe that slept and woke.
+
+Both commits had a cluster on the same hosts. They alternated for 30 s each, while the other's processes were stopped; a resumed cluster had about 25 s before its load.
+
+| Order | Commit | Producers' mean steal time | p50 / p99, ms | Refusals | Mean ms: ordering, proving, certification, finalization |
+|---|---|---|---|---|---|
+| 1 | `dd60a6e8` | 13% | 435 / 618 | 7,000 | 50, 156, 28, 184 |
+| 2 | `70b765a3` | 12% | 524 / 692 | 1,300 | 50, 213, 11, 230 |
+| 3 | `dd60a6e8` | 18% | 495 / 1,544, with a view change | 16,000 | 53, 207, 10, 209 |
+| 4 | `70b765a3` | 24% | 686 / 1,094 | 55,000 | 63, 331, 1, 265 |
+| 5 | `dd60a6e8` | 25% | 513 / 805 | 12,000 | 61, 200, 7, 211 |
+| 6 | `70b765a3` | 20% | 674 / 1,360 | 56,000 | 70, 294, 6, 279 |
+
+The p50 fell in every pair, by 17 to 28%. **The p99 fell in two pairs of three**: in the third run the producers replaced a leader that was slower than its peers.
+Each cluster had one audit, whose replay passed. One signature shard of 16 has no result in each: it timed out for the old commit, and its host was lost for the new one.
+
+The new cluster then ran for 5 minutes:
+
+| From submission to verified receipt | Typical (p50) | Slowest 1% (p99) | Limit | p99 / limit |
+|---|---|---|---|---|
+| ms | 498 | 840 | 216 | 3.9 |
+
+| Phase | Nodes | Half | 90% | Last | Upstream | Computing | Disk | Sending | Network | Run queue | Steal, locks | Protocol thread | Last most often |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **From the creation of a block** (843 samples) |  |  |  |  |  |  |  |  |  |  |  |  |  |
+| Block received | 15 producer | 11 / 21 | 17 / 58 | 29 / 179 | 0.0 | 0.0 | 0.0 | 5.0 | 6.1 | 0.0 | 0.0 | 0.0 | host 66 48% (steal 44%, start +0); host 65 23% (steal 28%, start +0); host 44 12% (steal 43%, start +0) |
+| Batches received | 16 producer | 12 / 23 | 25 / 127 | 56 / 356 | 10.5 | 0.3 | 0.0 | 0.0 | 1.8 | 0.1 | 0.2 | 0.0 | host 66 47% (steal 44%, start +39); host 65 21% (steal 28%, start +20); host 44 19% (steal 43%, start +12) |
+| Synced | 16 producer | 17 / 30 | 39 / 179 | 83 / 447 | 13.0 | 1.4 | 1.7 | 0.0 | 0.0 | 0.3 | 0.0 | 3.1 | host 66 47% (steal 44%, start +85); host 44 23% (steal 43%, start +41); host 65 19% (steal 28%, start +47) |
+| Executed | 16 producer | 17 / 31 | 38 / 188 | 81 / 612 | 13.0 | 3.6 | 0.3 | 0.0 | 0.0 | 0.4 | 0.2 | 1.9 | host 66 47% (steal 44%, start +85); host 44 23% (steal 43%, start +42); host 65 18% (steal 28%, start +47) |
+| Witnesses sent | 10 producer | 26 / 50 | 32 / 80 | 34 / 147 | 17.1 | 6.9 | 0.0 | 0.0 | 0.0 | 0.7 | 0.8 | 0.3 | host 74 17% (steal 1%, start +2, work 1.4x); host 98 16% (steal 6%, start +4, work 1.0x); host 109 12% (steal 9%, start +4, work 1.0x) |
+| State committed | 16 producer | 30 / 59 | 61 / 288 | 124 / 798 | 22.1 | 8.7 | 0.0 | 0.0 | 0.0 | 1.8 | 2.1 | 0.0 | host 66 45% (steal 44%, start +156); host 44 25% (steal 43%, start +61); host 65 17% (steal 28%, start +64) |
+| First witness received | 28 prover | 28 / 53 | 37 / 78 | 44 / 104 | 23.8 | 0.0 | 0.0 | 2.7 | 1.8 | 0.0 | 0.0 | 0.0 | host 119 12% (steal 28%, start +8, work 0.5x); host 75 11% (steal 17%, start +9, work 0.7x); host 104 9% (steal 17%, start +11, work 0.6x) |
+| Segments proven | 28 prover | 85 / 144 | 105 / 200 | 131 / 327 | 29.1 | 50.9 | 0.0 | 0.0 | 0.0 | 2.8 | 3.5 | 0.1 | host 42 11% (steal 37%, start +7, work 0.6x); host 75 7% (steal 17%, start +12, work 0.8x); host 117 6% (steal 16%, start +9, work 0.9x) |
+| Lease proven | 10 producer | 121 / 191 | 156 / 304 | 169 / 366 | 127.5 | 0.1 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | host 45 20% (steal 0%, start +65, work 1.3x); host 33 11% (steal 10%, start +47, work 1.0x); host 20 10% (steal 4%, start +49, work 1.3x) |
+| Block proven | 16 producer | 212 / 467 | 230 / 483 | 258 / 757 | 221.0 | 4.3 | 0.0 | 0.0 | 0.0 | 0.5 | 1.4 | 0.0 | host 66 45% (steal 44%, start +47); host 65 21% (steal 28%, start -42); host 44 18% (steal 43%, start -32) |
+| Proposed for commit | 1 producer | 246 / 503 | 246 / 503 | 246 / 503 | 252.6 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 |  |
+| Finality certificate received | 16 producer | 410 / 679 | 430 / 692 | 450 / 759 | 410.1 | 7.3 | 0.0 | 0.0 | 0.0 | 1.1 | 0.8 | 0.0 | host 66 44% (steal 44%, start +66); host 44 29% (steal 43%, start +22); host 65 14% (steal 28%, start +31) |
+| Released | 16 producer | 429 / 696 | 444 / 714 | 466 / 885 | 437.0 | 0.2 | 1.3 | 0.0 | 0.0 | 0.3 | 0.0 | 0.0 | host 66 44% (steal 44%, start +64); host 44 28% (steal 43%, start +32); host 65 15% (steal 28%, start +39) |
+| **From the proposal of a round** (487 samples) |  |  |  |  |  |  |  |  |  |  |  |  |  |
+| Proposal received | 15 producer | 12 / 25 | 19 / 57 | 31 / 159 | 0.0 | 0.0 | 0.0 | 5.5 | 6.3 | 0.0 | 0.0 | 0.0 | host 66 48% (steal 44%, start +0); host 65 23% (steal 28%, start +0); host 44 10% (steal 43%, start +0) |
+| Proposal received | 8 aggregator | 11 / 24 | 16 / 66 | 16 / 66 | 0.0 | 0.0 | 0.0 | 5.5 | 5.6 | 0.0 | 0.0 | 0.0 | host 0 43% (steal 27%, start +0); host 62 29% (steal 19%, start +0); host 90 8% (steal 5%, start +0) |
+| Proposal received | 576 validator | 63 / 76 | 97 / 147 | 347 / 872 | 0.0 | 0.0 | 0.0 | 11.3 | 50.8 | 0.0 | 0.0 | 0.0 | host 18 40% (steal 35%, start +0); host 1 18% (steal 52%, start +0); host 113 13% (steal 28%, start +0) |
+| Proposal verified | 571 validator | 70 / 86 | 120 / 162 | 504 / 1302 | 62.4 | 2.0 | 0.0 | 0.0 | 0.0 | 1.8 | 0.3 | 3.5 | host 18 46% (steal 35%, start +213); host 113 17% (steal 28%, start +164); host 1 15% (steal 52%, start +181) |
+| Vote sent | 571 validator | 76 / 93 | 140 / 201 | 686 / 1635 | 70.4 | 0.9 | 1.5 | 0.0 | 0.0 | 2.1 | 0.0 | 1.6 | host 18 42% (steal 35%, start +506); host 113 20% (steal 28%, start +380); host 1 16% (steal 52%, start +380) |
+| Two-thirds of its votes aggregated | 8 aggregator | 142 / 161 | 157 / 324 | 157 / 324 | 141.2 | 3.9 | 0.0 | 0.0 | 0.0 | 0.1 | 0.5 | 0.0 | host 0 32% (steal 27%, start +11); host 62 24% (steal 19%, start +11); host 103 15% (steal 2%, start +1) |
+| Quorum reached | 4 producer | 158 / 183 | 166 / 217 | 166 / 217 | 153.5 | 6.4 | 0.0 | 0.0 | 0.0 | 1.0 | 0.8 | 0.0 | host 65 37% (steal 28%, start +10); host 97 21% (steal 12%, start +2); host 33 18% (steal 10%, start -12) |
+| Certificate received | 16 producer | 164 / 194 | 180 / 243 | 196 / 334 | 160.8 | 4.1 | 0.0 | 0.0 | 0.0 | 0.7 | 0.5 | 0.0 | host 66 48% (steal 44%, start +24); host 44 26% (steal 43%, start +6); host 65 11% (steal 28%, start +103) |
+| Certificate received | 571 validator | 234 / 312 | 283 / 393 | 645 / 1353 | 224.7 | 6.1 | 0.0 | 0.0 | 0.0 | 6.5 | 0.9 | 0.0 | host 18 44% (steal 35%, start +194); host 113 16% (steal 28%, start +132); host 1 15% (steal 52%, start +158) |
+
+All times are in ms. Half, 90% and last are the median / p99 over blocks or rounds. Later columns divide the mean time of the nodes up to the 90%.
+Clocks were corrected by up to 53.6 ms; 0 hosts did not reach the reference clock. 0 events were lost.
+
+## What stands in the way
+
+The aim of twice the limit is missed. The typical transfer takes 2.3 times the limit.
+
+1. **Proving is a tail, then hops.** Half of the provers finish at 85 ms, and the last at 131; those are now the hosts with steal time, although they get 0.6 to 0.9 of a share. Merges and their hops then take 81 ms, until 212.
+   When the provers had 3% of steal time, in the first run above, the block was proven at 161 ms. Repeating a segment cannot end sooner than the stall. Sending partial merges straight to the leader was not built.
+2. **A vote round takes 158 ms against 93.** The median validator votes at 76 ms, of which 62 are its emulated link and the sending. The quorum needs the slower two-thirds, and 62 validators share each host, with 19% of steal time.
+   Homes would have neither, but I could not measure that.
+3. **A proven block waits 34 ms for a proposal.** A third proposal in flight would remove most of that. It exceeds a validator's traffic budget, and the model covers only two.
+4. **The p99 follows the slowest hosts.** Three producers with 28 to 44% of steal time were last in 80 to 90% of the blocks, and the last released at 885 ms at the p99, against 696 for the median.
+
+## Faults, distance and offline stake
+
+[Performance](../../docs/reference/performance.md#faults-at-peak) has these runs, one of each. A paused site delayed transfers by 6.4 s; `a051fa9c` took [1.5 s](four-sites.md#with-4000-validators) on other hosts.
+The latency stayed near 1.2 s for three seconds and then rose, which fits provers at their capacity: 168 of the remaining 192 threads, with 7% of steal time. I did not separate that from the changes to proving.
+
+Across continents, proving took a mean of 424 ms, ordering 153 and finalization 365. The distances were set while the cluster ran, 52 s before the load. The generator lagged by at most 45 ms.
+
+## 600,000 a second after the changes
+
+`dd60a6e8` finalized 597,000 a second for 120 s, at a p50 of 487 ms and a p99 of 909, on 48 of these hosts. They have AVX-512 IFMA, which those of the collapse lacked, so this run does not show that the collapse is gone.
+One producer had 59% of steal time, and the mean was 10%. Only 1.5% of the transfers were proven twice. A job now takes 30 ms instead of 112, but the slowest lease of a block still takes 159.
