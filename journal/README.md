@@ -191,6 +191,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [payday](measurements/payday.md): Payday for 50,000 apps
 - [reference-deployment](measurements/reference-deployment.md): The first runs with 4,000 validators
 - [seed-ranges](measurements/seed-ranges.md): What large ranges of random seeds found
+- [targets-of-0.3](measurements/targets-of-0.3.md): The targets of version 0.3
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where the time goes at full size
 
 ## reviews
