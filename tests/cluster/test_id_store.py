@@ -4,6 +4,7 @@ import json
 import os
 import random
 import shutil
+import signal
 from pathlib import Path
 
 from api_client import make_payment, sign_transactions
@@ -96,9 +97,14 @@ class IdStoreTest(ClusterTestCase):
     def test_erased_holder_downloads_the_ids(self):
         self.cluster.kill_node(HOLDER)
         shutil.rmtree(self.get_data_directory())
-        # Without the first block, replay cannot replace the download.
-        for name in set(self.holder_names) - {HOLDER}:
+        # Without the first block, replay cannot replace the download. A running holder could repair it from the next.
+        other_names = set(self.holder_names) - {HOLDER}
+        for name in other_names:
+            self.cluster.send_signal(name, signal.SIGSTOP)
+        for name in other_names:
             flip_bit(min(self.get_data_directory(name).glob("blocks/*/*.blocks")), 160)
+        for name in other_names:
+            self.cluster.send_signal(name, signal.SIGCONT)
         self.cluster.restart_node(HOLDER)
         wait_until("a snapshot is loaded", lambda: self.get_number("snapshot_syncs_total"))
         self.assertGreaterEqual(self.get_number("id_page_bytes"), 40 * len(self.heights_by_id))
