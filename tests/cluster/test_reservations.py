@@ -135,7 +135,8 @@ class ReservationFaultTest(ReservationCase):
         shutil.rmtree(cluster.get_node(leader)["data_directory"])
         cluster.restart_node(leader)
         cluster.wait_until_ready(leader)
-        self.assertGreater(cluster.fetch_node_status(leader)["snapshot_height"], 0)
+        # A replay can finish before the download. The holder then writes its own snapshot, after it is ready.
+        wait_until("the erased holder has a snapshot", lambda: cluster.fetch_node_status(leader)["snapshot_height"] > 0)
         self.reserve(10, "across the restart", "3", valid_for=2)
         for node in cluster.list_nodes("producer"):
             cluster.kill_node(node["name"])
