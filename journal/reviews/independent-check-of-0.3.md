@@ -82,3 +82,8 @@ All of them are fixed.
 
 Partitions of the network, power losses that drop unsynced writes, sharding, stores other than MinIO, workbooks that Excel wrote, sustained rates above 600 a second, and more than 8 holders or validators.
 A history is too short for a whole round of the random schedule.
+
+## The repeat after the last fixes
+
+At `73c0464d`, after which the product did not change, all 11 runs passed: the upgrades from 0.1.0, 0.2.0 and 0.2.1, and eight recorded histories with fresh seeds and 637,000 events.
+The histories covered both account modes, replicas, aggregators, sites across continents, activations, object stores, old segments and pruning. The README's commands also ran from a fresh clone of that commit.
