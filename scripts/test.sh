@@ -12,8 +12,11 @@ run_ctest() {
   if [[ $preset != release ]] && setarch --addr-no-randomize true 2>/dev/null; then
     launcher=(setarch --addr-no-randomize)
   fi
+  # This timeout only ends a hang: simulations assert virtual time, and run about ten times slower under a sanitizer.
+  local timeout_seconds=1200
+  if [[ $preset != release ]]; then timeout_seconds=2400; fi
   "${launcher[@]}" ctest --test-dir "build/$preset" --parallel "${JOBS:-$(nproc)}" --output-on-failure \
-    --no-tests=error --timeout 1200 "$@"
+    --no-tests=error --timeout "$timeout_seconds" "$@"
 }
 
 run_short_history_check() {
