@@ -14,13 +14,19 @@ def run_program(arguments):
         return subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, cwd=directory)
 
 
-def list_options(command):
-    """Yields the command, the name and the type of each option with a value, also those of subcommands."""
+def list_commands(command):
+    """Yields each command, its options as pairs of the name and the type or "", and its subcommands' names."""
     options, _, subcommands = run_program([*command, "--help"]).stdout.partition("Subcommands:")
-    for name, type_name in re.findall(r"^  (--[\w-]+) ([A-Z]+)\b", options, re.MULTILINE):
-        yield command, name, type_name
-    for name in re.findall(r"^  (\w\S*)", subcommands, re.MULTILINE):
-        yield from list_options([*command, name])
+    names = re.findall(r"^  (\w\S*)", subcommands, re.MULTILINE)
+    yield command, re.findall(r"^  (--[\w-]+)(?: ([A-Z]+)\b)?", options, re.MULTILINE), names
+    for name in names:
+        yield from list_commands([*command, name])
+
+
+def list_options(program):
+    """Yields the command, the name and the type of each option with a value, also those of subcommands."""
+    for command, options, _ in list_commands(program):
+        yield from ((command, name, type_name) for name, type_name in options if type_name)
 
 
 class OptionTest(ClusterTestCase):
@@ -49,6 +55,35 @@ class OptionTest(ClusterTestCase):
                                   for command, name, type_name in self.options
                                   if type_name in ("N", "SECONDS", "ID", "INDEX", "INT", "UINT")
                                   and not name.startswith(("--add-", "--remove-"))])
+
+
+class SubcommandTest(ClusterTestCase):
+    """Only the innermost command runs, so an argument of an outer one would have no effect."""
+
+    # The required arguments of each subcommand whose parent has options.
+    SUBCOMMAND_ARGUMENTS = {("payout", "approve"): ["rows.xml", "--from", "1", "--output", "approval.json"],
+                            ("payout", "add-ids"): ["rows.csv", "--prefix", "a"], ("bench", "merge"): ["report.json"]}
+
+    def test_every_option_of_an_outer_command_is_refused(self):
+        program = BIN_DIRECTORY.resolve() / "proofledger"
+        cases = []
+        for parent, options, names in list_commands([program]):
+            options = [option for option in options if option[0] not in ("--json", "--version")]
+            for name in names if options else []:
+                arguments = [name, *self.SUBCOMMAND_ARGUMENTS[*parent[1:], name]]
+                cases += [[*parent, option, *(["1"] if type_name else []), *arguments] for option, type_name in options]
+        self.assertGreater(len(cases), 80)
+        approve = ["approve", *self.SUBCOMMAND_ARGUMENTS["payout", "approve"]]
+        cases += [[program, "payout", *arguments] for arguments in (
+            ["other.csv", *approve], [*approve, "++", "--dry-run"], [*approve, "add-ids", "rows.csv", "--prefix", "a"])]
+        cases.append([program, "key", "create", "owner.key", "--json=true"])
+        with ThreadPoolExecutor(3) as executor:
+            results = list(executor.map(run_program, cases))
+        # The parser refuses some values, and options that need another, before it selects a command.
+        message = r'only "[\w -]+" would run|one subcommand|--json takes no value|; see --help'
+        self.assertEqual([result.args[1:] for result in results
+                          if result.returncode != 2 or not re.search(message, result.stderr)], [])
+        self.assertGreater(sum("would run" in result.stderr for result in results), 70)
 
 
 class InputFileTest(ClusterTestCase):

@@ -37,6 +37,23 @@ int print_output(CommandOutput output, bool prints_json) {
   return output.is_success ? 0 : 1;
 }
 
+/// Returns the innermost selected command, which alone runs. Fails if an argument belongs to any other.
+Result<const CLI::App*> find_selected_command(const CLI::App& command, bool prints_json) {
+  const std::vector<CLI::App*> subcommands = command.get_subcommands();
+  if (command.count(json_flag) != 0 && !prints_json) return make_error(usage_error_code, "--json takes no value");
+  if (subcommands.empty()) return &command;
+  const CLI::App& subcommand = *subcommands.front();
+  if (subcommands.size() > 1 || subcommand.count() > 1)
+    return make_error(usage_error_code, "\"{}\" takes one subcommand, once", command.get_name());
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->count() == 0 || option->check_name(json_flag)) continue;
+    return make_error(usage_error_code,
+                      "{0} was given to \"{1}\", but only \"{1} {2}\" would run; its arguments go after \"{2}\"",
+                      option->get_name(), command.get_name(), subcommand.get_name());
+  }
+  return find_selected_command(subcommand, prints_json);
+}
+
 }  // namespace
 
 CommandLine::CommandLine() : root_("Clusters, payments, benchmarks and audits of a proofledger chain", "proofledger") {
@@ -79,10 +96,10 @@ int CommandLine::run(int argument_count, const char* const* arguments) {
 }
 
 Result<CommandOutput> CommandLine::run_selected_command() const {
-  const CLI::App* command = &root_;
-  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  const Result<const CLI::App*> command = find_selected_command(root_, prints_json_);
+  PROOFLEDGER_RETURN_IF_ERROR(command);
   try {
-    return actions_.at(command)();
+    return actions_.at(*command)();
   } catch (const std::exception& error) {
     return make_error("operation_failed", "{}", error.what());
   }
