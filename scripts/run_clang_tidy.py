@@ -76,8 +76,8 @@ def check_source(units: list[TranslationUnit], build_directory: Path, declared_c
 def check_units(units: list[TranslationUnit], build_directory: Path, job_count: int) -> bool:
     """Prints the findings, and returns True if there is none."""
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    declared_codes = {code for path in ROOT_DIRECTORY.glob("src/*/*/error_codes.txt")
-                      for code in path.read_text().split()}
+    declared_codes = {row.partition(" ")[0] for path in ROOT_DIRECTORY.glob("src/*/*/error_codes.txt")
+                      for row in path.read_text().splitlines()}
     units_by_source = defaultdict(list)
     # Large files start first, so that none of them runs alone at the end.
     for unit in sorted(units, key=lambda unit: -unit.source.stat().st_size):

@@ -246,12 +246,4 @@ Status OutcomeStream::load_currencies(std::span<const StreamedOutcome> outcomes)
   return client_.prove_registry().map([&](const RegistryAnswer& head) { registry_ = head.proof.registry; });
 }
 
-bool is_transient_error(const Error& error) {
-  constexpr std::array<ErrorCode, 13> codes{
-      "answer_invalid", "answer_unconfirmed", "client_overloaded", "cluster_unreachable", "index_lagging",  "not_found",
-      "not_ready",      "overloaded",         "query_timeout",     "quota_exceeded",      "session_closed", "timeout",
-      "unavailable"};
-  return std::ranges::count(codes, error.code) != 0;
-}
-
 }  // namespace proofledger

@@ -2,6 +2,7 @@
 
 // The final outcomes of one wallet or of the whole ledger, in order, each with a verified receipt.
 
+#include "client/transient_error.hpp"
 #include "stream/outcome_cursor.hpp"
 
 namespace proofledger {
@@ -70,8 +71,5 @@ class OutcomeStream {
   std::optional<BlockHeader> round_end_;
   bool is_current_ = false;
 };
-
-/// Returns true if a later call may succeed without any change by the caller.
-bool is_transient_error(const Error& error);
 
 }  // namespace proofledger

@@ -11,6 +11,7 @@
 #include "cli/shard_option.hpp"
 #include "cli/stale_option.hpp"
 #include "cli/url_options.hpp"
+#include "client/transient_error.hpp"
 #include "files/data_directory_lock.hpp"
 #include "net/host.hpp"
 
@@ -22,10 +23,6 @@ constexpr size_t output_chunk_size = size_t{1} << 20;
 constexpr Duration follow_interval = 5s;
 constexpr Duration follow_save_interval = 10min;
 constexpr Duration stop_poll_interval = 50ms;
-/// They say nothing about the chain, so a following audit tries again.
-constexpr std::array<std::string_view, 9> transient_error_codes{
-    "answer_unconfirmed", "cluster_unreachable", "not_found",   "not_ready",           "overloaded",
-    "query_timeout",      "quota_exceeded",      "unavailable", "validators_unchecked"};
 
 std::atomic<bool> has_stop_signal = false;
 
@@ -80,7 +77,7 @@ Result<CommandOutput> follow_chain(const AuditOptions& options, Result<AuditRoun
       }
       print_progress(fmt::format("audited {} blocks, {} transactions", replay.get_header().height,
                                  replay.get_transaction_count()));
-    } else if (is_first_revert || std::ranges::count(transient_error_codes, code) != 0) {
+    } else if (is_first_revert || (is_transient_error(status.error()) && code != "answer_invalid")) {
       print_progress(fmt::format("warning: {} ({}); trying again", status.error().message, code));
     } else if (code != "cancelled") {
       return tl::unexpected(status.error());
