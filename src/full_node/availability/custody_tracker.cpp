@@ -166,9 +166,13 @@ const CustodyCertificate* CustodyTracker::find_certificate(const BlockKey& key) 
 }
 
 Height CustodyTracker::get_available_height() const {
-  Height height = tree_.get_tip().height;
-  while (height > tree_.get_final_height() && !certificates_.contains(tree_.get_key(height))) --height;
-  return height;
+  // Searching the certificates instead of the chain makes a long tail without custody cost nothing.
+  const auto end = certificates_.lower_bound({.height = tree_.get_tip().height + 1});
+  for (auto entry = std::make_reverse_iterator(end); entry != certificates_.rend(); ++entry) {
+    if (entry->first.height <= tree_.get_final_height()) break;
+    if (tree_.is_on_chain(entry->first)) return entry->first.height;
+  }
+  return tree_.get_final_height();
 }
 
 std::vector<BlockKey> CustodyTracker::list_certified_blocks() const {
