@@ -117,6 +117,19 @@ TEST_F(QueryTest, AccountsAnswerThatWouldExceedAMessageIsAnError) {
   EXPECT_EQ(query_error(AccountsQuery{std::vector<AccountId>(query_account_count_max)}), "answer_too_large");
 }
 
+TEST_F(QueryTest, OversizedAnswerAboutSignersIsAnErrorAndDelaysNoLaterAnswer) {
+  SignerPolicy policy{.threshold = 1};
+  for (AccountId index = 0; index < signer_count_max; ++index)
+    policy.keys.push_back(make_test_wallet_key(100 + index).get_public_key());
+  std::ranges::sort(policy.keys);
+  std::vector<Transaction> transactions;
+  for (Nonce nonce = 1; nonce < 60; nonce += 2) transactions.push_back(make_transfer({.nonce = nonce}));
+  transactions.push_back(sign_format_2({.operation = SetSigners{policy, make_test_wallet_key(0).get_public_key()}}));
+  execute_block(transactions);
+  EXPECT_EQ(query_error(AccountsQuery{std::vector<AccountId>(query_account_count_max)}), "answer_too_large");
+  EXPECT_NE(find_signers(std::get<AccountsAnswer>(query(AccountsQuery{{0}})).accounts.at(0).value().controls), nullptr);
+}
+
 TEST_F(QueryTest, AccountsQueryCountsTheTreeLeavesOfWideRanges) {
   std::vector<Transaction> cancellations;
   cancellations.reserve(12);

@@ -16,7 +16,7 @@ constexpr size_t unconfirmed_query_cost = 256;
 constexpr size_t running_queries_per_thread = 4;
 constexpr Duration pause_duration_min = 1ms;
 constexpr size_t header_count_target = 1024;
-/// Keeps an AccountsAnswer below message_size_max, and bounds its time on the protocol thread.
+/// Bounds the memory of an AccountsAnswer, and its time on the protocol thread.
 constexpr size_t answer_nonce_range_count_max = message_size_max / 2 / sizeof(NonceRange);
 
 /// Counts a used range as the most leaves that it can have in a nonce tree, because listing it visits them all.

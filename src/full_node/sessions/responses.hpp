@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/messages.hpp"
+#include "runtime/transport.hpp"
 
 namespace proofledger {
 
@@ -24,8 +25,13 @@ inline SharedBytes encode_response(const ClientResponse& response) {
   return encode_shared(response);
 }
 
+/// Replaces an answer that exceeds a message by an error. No link accepts it, so it would block its session for ever.
 inline SharedBytes encode_answer(uint64_t request_id, Answer answer) {
-  return encode_response(QueryResponse{request_id, std::move(answer)});
+  SharedBytes message = encode_response(QueryResponse{request_id, std::move(answer)});
+  if (message->size() <= message_size_max) return message;
+  const QueryError error{"answer_too_large", fmt::format("the answer has {} bytes, expected at most {}",
+                                                         message->size(), message_size_max)};
+  return encode_response(QueryResponse{request_id, error});
 }
 
 template <typename... Arguments>
