@@ -1,3 +1,4 @@
+#include "api/unmatched_payments.hpp"
 #include "ingress/ingress_fixture.hpp"
 
 namespace proofledger {
@@ -47,6 +48,23 @@ TEST_F(AdmissionTest, RefusesKeysThatCanNeverVerify) {
   EXPECT_THAT(lane, ElementsAre(valid));
   EXPECT_THAT(take_refusals(first_client),
               testing::AllOf(SizeIs(4), testing::Each(testing::Field(&Refusal::reason, invalid_fields))));
+}
+
+TEST_F(AdmissionTest, OnlyAnImportWritesTheRecordsOfUnmatchedPayments) {
+  const std::vector<Transaction> import = make_import({{get_unmatched_marker_id()}});
+  commit_block({import[0]});
+  submit(first_client, {import[1]});
+  EXPECT_THAT(lane, ElementsAre(import[1]));
+  commit_block({std::exchange(lane, {}).at(0), import[2]});
+
+  const PaymentAttempt record{derive_tag_id(7)};
+  const AtomicTransfer deal{.legs = {{0, 2, 5}, {2, 3, 7}}, .cosignatures = {{.payment = record}}};
+  submit(first_client, {sign_format_2({.operation = CancelId(), .payment = record}),
+                        sign_format_2({.operation = Transfer{1, 1}, .payment = record}),
+                        sign_format_2({.sender = 2, .operation = deal})});
+
+  EXPECT_THAT(lane, IsEmpty());
+  EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(invalid_fields, invalid_fields, invalid_fields));
 }
 
 TEST_F(AdmissionTest, RefusesWhileNotReadyAlsoIfThatChangesDuringVerification) {

@@ -57,6 +57,29 @@ TEST_F(NonceBudgetTest, UnexecutedTransactionsCountOnceAgainstBothLimits) {
   EXPECT_EQ(count_admitted(make_transfers(5, 2000)), 2000);
 }
 
+TEST_F(NonceBudgetTest, HotKeyLeavesMostOfTheTreeToTheSigners) {
+  settings = {};
+  restart_service();
+  const SigningKey signer_key = make_test_wallet_key(5);
+  const SignerPolicy policy{{signer_key.get_public_key()}, 1, /*hot_key_limit=*/1, /*hot_key_period_ms=*/1000};
+  commit_block({sign_format_2({.operation = SetSigners{policy, make_test_wallet_key(0).get_public_key()}})});
+
+  // Unexecuted transactions count too, because every producer admits some.
+  EXPECT_EQ(count_admitted(make_sparse_transfers(0, 600)), 128);
+  execute_lane();
+  execute_block(make_sparse_transfers(0, (nonce_leaf_count_max / 4) - 200));
+  EXPECT_LT(count_admitted(make_sparse_transfers(0, 100)), 100);
+  execute_lane();
+  EXPECT_EQ(count_admitted(make_sparse_transfers(0, 1)), 0);
+  EXPECT_EQ(count_admitted({make_transfer({.nonce = 1}), make_transfer({.nonce = (1 << 20) + 1})}), 2);
+
+  Transaction removal{
+      .nonce = Nonce{3} << 62, .expiry_height = UINT32_MAX, .operation = SetSigners{{}, signer_key.get_public_key()}};
+  removal =
+      sign_test_format_2(chain.get_context().chain_id, removal, [](AccountId) { return make_test_wallet_key(5); });
+  EXPECT_EQ(count_admitted({removal}), 1);
+}
+
 TEST_F(NonceBudgetTest, WideCancellationsAreReservedBelowTheBudgetUntilTheyExpire) {
   std::vector<Transaction> cancellations;
   for (Nonce index = 1; index <= 100; ++index) {

@@ -1,4 +1,5 @@
 #include "ledger/control_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -55,6 +56,16 @@ TEST_F(SignerTest, PaymentNeedsTheThresholdOfDistinctSigners) {
   EXPECT_EQ(send_with(treasury, large_payment, carol, {alice}), "applied");
   EXPECT_EQ(send_with(treasury, large_payment, hot_key, {alice, bob}), "applied");
   EXPECT_EQ(get_spent_amount(), 0);
+}
+
+// Admission refuses it, so this takes a lying producer.
+TEST_F(SignerTest, ExecutionSkipsAHotKeysUseOfAnImportRecordsId) {
+  Transaction cancellation = make_transaction(treasury, CancelId());
+  cancellation.nonce = no_nonce;
+  cancellation.payment = PaymentAttempt{replace_payment_number(make_attempt(treasury, "record").id, UINT32_MAX)};
+  const std::string result = execute(sign_with(cancellation, {{treasury, hot_key}}));
+  ASSERT_TRUE(result == "cancelled" || result == "invalid_fields") << result;
+  expect_known_failure("a hot key can write the records of an import", [&] { EXPECT_EQ(result, "invalid_fields"); });
 }
 
 TEST_F(SignerTest, ApprovalCoversEveryTermOfOneTransaction) {

@@ -2,6 +2,7 @@
 
 #include "admission/reservation_budget.hpp"
 #include "admission/state_refusal.hpp"
+#include "api/unmatched_payments.hpp"
 #include "base/overloaded.hpp"
 #include "ids/id_page_file.hpp"
 #include "ledger/id_slots.hpp"
@@ -53,11 +54,19 @@ bool is_key_used(std::optional<SkipReason> reason) {
   return reason == SkipReason::nonce_used || reason == SkipReason::attempt_used;
 }
 
+/// Clients trust these ids, which are the same for all wallets, as the records of an import.
+bool uses_import_record_id(const Transaction& transaction) {
+  const auto is_record = [](const auto& payment) { return payment && is_unmatched_id(payment->id); };
+  return is_record(transaction.payment) ||
+         std::ranges::any_of(get_cosignatures(transaction.operation), is_record, &Cosignature::payment);
+}
+
 std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Transaction> transactions,
                                                               const Hash& chain_id) {
   std::vector<std::optional<RefusalReason>> reasons(transactions.size());
   for (size_t index = 0; index < transactions.size(); ++index) {
-    if (assigns_unusable_key(transactions[index].operation)) reasons[index] = RefusalReason::invalid_fields;
+    if (assigns_unusable_key(transactions[index].operation) || uses_import_record_id(transactions[index]))
+      reasons[index] = RefusalReason::invalid_fields;
   }
   for (const uint32_t index : find_invalid_signatures(transactions, chain_id)) {
     reasons[index] = RefusalReason::signature_invalid;
