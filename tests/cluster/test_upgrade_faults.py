@@ -65,6 +65,57 @@ class UpgradeFaultTest(UpgradeTestCase):
         self.assertEqual(self.cluster.run_command("membership", "show")["release"], RELEASE)
         self.assert_payment_applies(self.cluster)
 
+    def damage_token_registry(self):
+        """Truncates the registry, which running nodes tolerate. Returns a function that repairs it."""
+        self.cluster.run_command("token", "issue", accounts="0-9", output=self.get_path("app.token"))
+        path = self.cluster.directory / "tokens.json"
+        content = path.read_bytes()
+        path.write_bytes(content[:-5])
+        return lambda: path.write_bytes(content)
+
+    def test_release_is_not_ready_once_a_file_that_it_needs_is_invalid(self):
+        self.start_cluster(validators=4, provers=1)
+        self.install_until_reported()
+        path = self.create_signed_change(activate_release=NEXT_RELEASE)
+        repair_registry = self.damage_token_registry()
+        for name in self.list_names("producer"):
+            wait_until(f"the check of {name} has failed", lambda: self.find_status(name)["failed_release_count"] == 1)
+        self.assertEqual(self.request_standby("producer-0", self.read_change(path))[1]["code"], "release_failed")
+        self.assert_payment_applies(self.cluster)
+
+        repair_registry()
+        self.install_until_reported()
+        self.submit_change(path)
+        self.wait_until_running(self.list_names(None))
+
+    def test_standby_survives_a_registry_that_becomes_invalid_before_the_switch(self):
+        self.start_cluster(validators=4, provers=1)
+        self.install_until_reported()
+        path = self.create_signed_change(activate_release=NEXT_RELEASE)
+        change = self.read_change(path)
+        for name in self.list_names("producer"):
+            wait_until(f"the standby of {name} is ready", lambda: self.request_standby(name, change)[1]["ready"])
+        repair_registry = self.damage_token_registry()
+        submission = self.start_submission(path, accept="upgrade_unready,release_lost,custody_lost,proving_lost")
+        self.wait_until_running(self.list_names(None))
+
+        repair_registry()
+        submission.wait_for_result()
+        self.assert_payment_applies(self.cluster)
+
+    def test_added_node_runs_the_active_release(self):
+        self.start_cluster(validators=4, provers=1)
+        names = self.install_until_reported()
+        self.apply_change(activate_release=NEXT_RELEASE)
+        self.wait_until_running(names)
+        self.wait_until_running([self.add_node("producer"), self.add_node("validator")])
+
+        (self.create_programs() / "proofledger-aggregator").unlink()
+        epoch = self.cluster.run_command("membership", "show")["epoch"]
+        refusal = self.cluster.run_command("cluster", "add", "aggregator", **self.sender, expected_exit_code=1)
+        self.assert_error(refusal, "release_missing", NEXT_RELEASE)
+        self.assertEqual(self.cluster.run_command("membership", "show")["epoch"], epoch)
+
     def test_nodes_that_miss_the_activation_rejoin(self):
         self.start_cluster(provers=2, replicas=1)
         cluster = self.cluster

@@ -49,7 +49,7 @@ int run_producer_daemon(int argc, const char* const* argv, const TransportDecora
   };
   const auto run_standby = [&](const NodeEnvironment& environment, const Descriptor& block_socket) {
     reserve_heap_once(environment);
-    return run_ledger_standby(environment, block_socket, options);
+    return run_ledger_standby(environment, block_socket, options, access_policy);
   };
   const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
     reserve_heap_once(environment);

@@ -95,8 +95,11 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
   return daemon_node;
 }
 
-Status run_ledger_standby(const NodeEnvironment& environment, const Descriptor& block_socket,
-                          ProducerOptions& options) {
+Status run_ledger_standby(const NodeEnvironment& environment, const Descriptor& block_socket, ProducerOptions& options,
+                          std::optional<AccessPolicy>& access_policy) {
+  // The switch cannot be undone, so a registry that is invalid by then must not end the node. Tokens that were loaded
+  // now could be revoked in the meantime, so the node then admits no client until the registry is repaired.
+  access_policy = AccessPolicy();
   options.genesis_accounts_path = environment.config.genesis_accounts_file;
   return follow_predecessor(block_socket, get_native_file_system(), environment.chain, options)
       .map([&](LedgerState state) { options.standby_state = std::make_shared<LedgerState>(std::move(state)); });

@@ -21,7 +21,8 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
                                              std::optional<AccessPolicy>& access_policy,
                                              const LedgerNodeFactory& create_node);
 
-/// Implements DaemonDefinition::run_standby: sets options.standby_state.
-Status run_ledger_standby(const NodeEnvironment& environment, const Descriptor& block_socket, ProducerOptions& options);
+/// Implements DaemonDefinition::run_standby: sets options.standby_state and `access_policy`.
+Status run_ledger_standby(const NodeEnvironment& environment, const Descriptor& block_socket, ProducerOptions& options,
+                          std::optional<AccessPolicy>& access_policy);
 
 }  // namespace proofledger

@@ -51,7 +51,7 @@ int run_replica_daemon(int argc, const char* const* argv) {
   };
   const auto run_standby = [&](const NodeEnvironment& environment, const Descriptor& block_socket) {
     options.producer = settings.state;
-    return run_ledger_standby(environment, block_socket, options);
+    return run_ledger_standby(environment, block_socket, options, access_policy);
   };
   return run_daemon(
       argc, argv,

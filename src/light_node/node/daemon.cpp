@@ -79,6 +79,9 @@ Status load_and_run(const DaemonDefinition& definition, const DaemonOptions& opt
                           definition.role, config_path});
   const auto config = load_node_config(config_path, definition.role, definition.settings_tables);
   PROOFLEDGER_RETURN_IF_ERROR(config);
+  releases.get_installed().set_input_files(
+      {config->genesis_file, config->key_file, config->holder_token_file, config->object_stores_file,
+       config->genesis_accounts_file, config->token_registry_file, config->tls_certificate_file, config->tls_key_file});
   const auto key_seed = read_key_file(config->key_file);
   PROOFLEDGER_RETURN_IF_ERROR(key_seed);
   const auto chain = load_genesis_file(config->genesis_file);

@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 
 /// A holder without a snapshot loads the genesis accounts in its check.
 constexpr Duration check_timeout = 300s;
-/// A check can also fail because of a file that the configuration names, or for lack of memory.
+/// A check can also fail for lack of memory, or because of a file that another one names.
 constexpr Duration retry_interval = 60s;
 constexpr Duration poll_interval = 2ms;
 constexpr size_t output_size_max = 500;
@@ -65,15 +65,29 @@ std::vector<ReleaseNumber> InstalledReleases::list_ready_releases() const {
   return releases;
 }
 
+InstalledReleases::FileVersions InstalledReleases::read_file_versions(const fs::path& program) const {
+  std::vector<fs::path> paths = input_files_;
+  paths.insert(paths.end(), {program, config_file_});
+  FileVersions versions;
+  versions.reserve(paths.size());
+  // A missing file has constant values.
+  std::error_code error;
+  for (const fs::path& path : paths) {
+    versions.emplace_back(fs::file_size(path, error), fs::last_write_time(path, error),
+                          fs::status(path, error).permissions());
+  }
+  return versions;
+}
+
 std::optional<Status> InstalledReleases::poll_check(ReleaseNumber release) {
   const fs::path program = get_program_path(release);
   std::error_code error;
-  const uintmax_t size = fs::file_size(program, error);
+  std::ignore = fs::file_size(program, error);
   if (error) {
     checks_.erase(release);
     return make_error("release_missing", "{}: {}", program.string(), error.message());
   }
-  const std::tuple file_versions(size, fs::last_write_time(program, error), fs::last_write_time(config_file_, error));
+  const FileVersions file_versions = read_file_versions(program);
   const auto now = std::chrono::steady_clock::now();
   Check& check = checks_[release];
   if (check.file_versions != file_versions) {

@@ -14,10 +14,14 @@ namespace proofledger {
 std::filesystem::path get_default_releases_directory();
 
 /// The programs of other releases for one node: `directory`/MAJOR.MINOR/proofledger-ROLE. A release is *ready* once its
-/// program has passed --check with the node's configuration. A change of either file repeats that check.
+/// program has passed --check with the node's configuration. A change of the program, the configuration or a file that
+/// it names repeats that check.
 class InstalledReleases {
  public:
   InstalledReleases(std::filesystem::path directory, NodeRole role, std::filesystem::path config_file);
+
+  /// Sets the files that the configuration names, and that a check reads.
+  void set_input_files(std::vector<std::filesystem::path> paths) { input_files_ = std::move(paths); }
 
   /// Starts and collects the checks of all releases later than this program's. Waits for none.
   void update_checks();
@@ -32,9 +36,10 @@ class InstalledReleases {
   std::vector<std::string> make_arguments(ReleaseNumber release) const;
 
  private:
+  /// The size, modification time and permissions of each file that a check depends on.
+  using FileVersions = std::vector<std::tuple<uintmax_t, std::filesystem::file_time_type, std::filesystem::perms>>;
   struct Check {
-    /// The size and the modification time of the program, and the modification time of the configuration.
-    std::tuple<uintmax_t, std::filesystem::file_time_type, std::filesystem::file_time_type> file_versions;
+    FileVersions file_versions;
     std::chrono::steady_clock::time_point start_time;
     std::unique_ptr<ChildProcess> process;
     /// Receives the standard error of `process`.
@@ -43,12 +48,14 @@ class InstalledReleases {
   };
 
   std::filesystem::path get_program_path(ReleaseNumber release) const;
+  FileVersions read_file_versions(const std::filesystem::path& program) const;
   void start_check(ReleaseNumber release, Check& check) const;
   void collect_check(ReleaseNumber release, Check& check) const;
 
   std::filesystem::path directory_;
   NodeRole role_;
   std::filesystem::path config_file_;
+  std::vector<std::filesystem::path> input_files_;
   std::map<ReleaseNumber, Check> checks_;
   std::map<ReleaseNumber, Status> results_;
 };

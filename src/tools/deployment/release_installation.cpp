@@ -1,11 +1,32 @@
 #include "deployment/release_installation.hpp"
 
+#include <map>
+
 #include "files/directory_lock.hpp"
 #include "net/host.hpp"
 
 namespace proofledger {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+fs::path get_daemon_path(const fs::path& program_directory, NodeId node) {
+  return program_directory / fmt::format("proofledger-{}", get_role_name(node.role));
+}
+
+void link_release(const ClusterLayout& layout, NodeId node, ReleaseNumber release, const fs::path& program_directory) {
+  FileSystem& file_system = get_native_file_system();
+  const fs::path directory = get_releases_directory(layout, node);
+  const fs::path temporary_link = directory / "link.tmp";
+  file_system.create_directories(directory);
+  fs::remove(temporary_link);
+  fs::create_directory_symlink(fs::absolute(program_directory), temporary_link);
+  fs::rename(temporary_link, directory / format_release(release));
+  file_system.sync_directory(directory);
+}
+
+}  // namespace
 
 fs::path get_releases_directory(const ClusterLayout& layout, NodeId node) {
   return layout.root / "releases" / format_node_id(node);
@@ -21,21 +42,35 @@ Result<size_t> install_release(const Cluster& cluster, ReleaseNumber release, co
     PROOFLEDGER_RETURN_IF_ERROR(cluster.find_node(name).map([&](const NodePlan& node) { ids.push_back(node.id); }));
   }
   for (const NodeId id : ids) {
-    const fs::path program = program_directory / fmt::format("proofledger-{}", get_role_name(id.role));
+    const fs::path program = get_daemon_path(program_directory, id);
     if (!fs::is_regular_file(program)) return make_error("release_missing", "{} is not a file", program.string());
   }
   const DirectoryLock lock(cluster.layout.root);
-  FileSystem& file_system = get_native_file_system();
-  for (const NodeId id : ids) {
-    const fs::path directory = get_releases_directory(cluster.layout, id);
-    const fs::path temporary_link = directory / "link.tmp";
-    file_system.create_directories(directory);
-    fs::remove(temporary_link);
-    fs::create_directory_symlink(fs::absolute(program_directory), temporary_link);
-    fs::rename(temporary_link, directory / format_release(release));
-    file_system.sync_directory(directory);
-  }
+  for (const NodeId id : ids) link_release(cluster.layout, id, release, program_directory);
   return ids.size();
+}
+
+Status install_cluster_releases(const Cluster& cluster, NodeId node, ReleaseNumber active_release) {
+  const DirectoryLock lock(cluster.layout.root);
+  // By release: how many nodes link each directory. A few may have a faulty installation.
+  std::map<ReleaseNumber, std::map<fs::path, size_t>> link_counts;
+  for (const NodePlan& other : cluster.nodes) {
+    std::error_code error;
+    for (const auto& entry : fs::directory_iterator(get_releases_directory(cluster.layout, other.id), error)) {
+      const auto release = parse_release(entry.path().filename().string());
+      if (release && fs::is_regular_file(get_daemon_path(entry.path(), node)))
+        ++link_counts[*release][fs::canonical(entry.path())];
+    }
+  }
+  if (active_release != get_own_release() && !link_counts.contains(active_release)) {
+    return make_error("release_missing", "no node has the {} of the active release {}; run `cluster install` first",
+                      get_role_name(node.role), format_release(active_release));
+  }
+  for (const auto& [release, counts] : link_counts) {
+    const auto most_common = std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+    link_release(cluster.layout, node, release, most_common->first);
+  }
+  return {};
 }
 
 }  // namespace proofledger

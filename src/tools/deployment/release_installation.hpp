@@ -13,4 +13,8 @@ std::filesystem::path get_releases_directory(const ClusterLayout& layout, NodeId
 Result<size_t> install_release(const Cluster& cluster, ReleaseNumber release,
                                const std::filesystem::path& program_directory, const std::vector<std::string>& names);
 
+/// Links for `node`, which is about to be added, each release that another node has and that has a daemon of its role.
+/// Fails with "release_missing" if it could then not run `active_release`.
+Status install_cluster_releases(const Cluster& cluster, NodeId node, ReleaseNumber active_release);
+
 }  // namespace proofledger

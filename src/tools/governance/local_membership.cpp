@@ -4,6 +4,7 @@
 #include "deployment/added_nodes.hpp"
 #include "deployment/launcher.hpp"
 #include "deployment/port_range.hpp"
+#include "deployment/release_installation.hpp"
 #include "governance/change_review.hpp"
 #include "net/host.hpp"
 #include "net/site_profile.hpp"
@@ -106,6 +107,7 @@ Result<LocalChange> LocalGovernance::add_node(const NodeAddition& addition) cons
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   node.id = find_vacant_slot(draft->chain->membership, *role);
 
+  PROOFLEDGER_RETURN_IF_ERROR(install_cluster_releases(cluster, node.id, draft->chain->membership.release));
   PROOFLEDGER_RETURN_IF_ERROR(retire_node(cluster, node.id));
   PROOFLEDGER_RETURN_IF_ERROR(register_node(cluster, node, seed));
   PROOFLEDGER_RETURN_IF_ERROR(start_new_node(cluster, node, report_progress));
