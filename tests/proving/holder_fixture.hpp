@@ -25,7 +25,8 @@ class RecordingTransport final : public ForwardingTransport {
 /// Producer 0 of a chain with eight provers. With four producers, its own provers are 0 and 4.
 class HolderFixture : public testing::Test {
  protected:
-  explicit HolderFixture(uint32_t count = 4) : producer_count(count) {}
+  explicit HolderFixture(uint32_t count = 4, std::vector<Account> genesis_accounts = make_test_accounts(4))
+      : producer_count(count), accounts(std::move(genesis_accounts)) {}
 
   /// Returns a valid proof of any two checkpoints.
   Proof make_proof(const Checkpoint& begin, const Checkpoint& end) const {
@@ -36,7 +37,7 @@ class HolderFixture : public testing::Test {
   }
 
   uint32_t producer_count;
-  std::vector<Account> accounts = make_test_accounts(4);
+  std::vector<Account> accounts;
   TestChain chain{make_test_chain_options(
       accounts,
       {.producer_count = producer_count, .prover_count = 8, .proof_profile = find_proof_profile("reference").value()})};

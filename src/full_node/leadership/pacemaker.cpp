@@ -69,6 +69,7 @@ Pacemaker::Pacemaker(ConsensusContext& context, const SigningKey& identity_key)
 void Pacemaker::inherit_state(const Pacemaker& previous) {
   is_starting_ = previous.is_starting_;
   is_draining_ = previous.is_draining_;
+  preference_.is_catching_up = previous.preference_.is_catching_up;
   silence_timeout_ = previous.silence_timeout_;
   // Not progress_timeout_: validators that ended an outage in the last block cannot vote in the implicit view.
   replacement_interval_ = previous.replacement_interval_;
@@ -199,7 +200,7 @@ bool Pacemaker::update_remoteness() {
 
 bool Pacemaker::can_lead(uint32_t producer_index) const {
   const bool is_self = producer_index == context_.self.index;
-  return is_live(producer_index) && !(is_self ? is_draining_ : peers_[producer_index].status.is_draining);
+  return is_live(producer_index) && !(is_self ? is_draining() : peers_[producer_index].status.is_draining);
 }
 
 std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& progress) {
@@ -217,7 +218,7 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
     return Suspicion{"the leader has restarted"};
   }
   if (!can_lead(leader) && can_lead(context_.chain.get_leader(find_next_live_view()))) {
-    return Suspicion{"the leader is stopping"};
+    return Suspicion{"the leader is stopping or catching up"};
   }
   if (now < reported_reason_end_ && now >= view_time_ + view_duration_min) {
     if (reported_reason_end_ == TimePoint::max()) return Suspicion{reported_reason_, nullptr, true};
@@ -245,7 +246,7 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
 }
 
 View Pacemaker::find_next_live_view() const {
-  for (const auto is_eligible : {&Pacemaker::is_central, &Pacemaker::can_lead}) {
+  for (const auto is_eligible : {&Pacemaker::is_central, &Pacemaker::can_lead, &Pacemaker::is_live}) {
     for (View step = 1; step <= context_.chain.leader_candidates.size(); ++step) {
       if ((this->*is_eligible)(context_.chain.get_leader(view_ + step))) return view_ + step;
     }

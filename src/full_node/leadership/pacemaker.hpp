@@ -58,7 +58,8 @@ class Pacemaker {
   const std::vector<ViewRequest>& get_view_requests() const { return view_requests_; }
   const std::optional<ViewRequest>& get_own_request() const { return own_request_; }
   View get_refused_view() const { return refused_view_; }
-  bool is_draining() const { return is_draining_; }
+  /// Returns true if this producer is stopping or catching up.
+  bool is_draining() const { return is_draining_ || preference_.is_catching_up; }
   /// Gives up the current view, if this producer leads it, and all later ones.
   void start_draining() { is_draining_ = true; }
   void set_preference(LeaderPreference preference);

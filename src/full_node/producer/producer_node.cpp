@@ -105,6 +105,7 @@ void ProducerNode::update() {
   replica_.get_final_headers().update();
   if (replica_.has_all_final_blocks()) sequencer_.update_tip();
   replica_.roll_back_to_chain();
+  proving_.set_final_height(replica_.get_final_height());
   // After a power loss on all nodes, the headers up to the epoch's base may have to be computed again. Their blocks are
   // executed like certified ones, but belong to an earlier epoch, so nothing is proven or ordered until they are final.
   const bool has_epoch_base = replica_.get_tree().get_final_height() >= context_.chain->base_header.height;
@@ -171,6 +172,7 @@ void ProducerNode::monitor_degradation() {
   for (const uint32_t index : sequencer_.list_withholders()) {
     if (std::ranges::count(preference.skipped_indexes, index) == 0) preference.skipped_indexes.push_back(index);
   }
+  preference.is_catching_up = replica_.is_committing_old_blocks();
   preference.round_trip = sequencer_.get_delay_meter().get_usual_base_round_trip();
   consensus_->set_leader_preference(std::move(preference));
 }

@@ -206,6 +206,10 @@ bool Replica::is_replaying() const {
   return get_finalizable_height() + finality_lag_max < get_final_height();
 }
 
+bool Replica::is_committing_old_blocks() const {
+  return !pipeline_.has_state() || pipeline_.get_committed_height() + finality_lag_max < get_final_height();
+}
+
 void Replica::add_status(NodeStatus& status, uint64_t time_ms) const {
   const Height height = pipeline_.get_finalized_height();
   status.numbers["finalized_height"] = height;

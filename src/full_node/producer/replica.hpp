@@ -76,6 +76,9 @@ class Replica {
   bool has_caught_up() const;
   /// Returns true while the state is far behind the final headers.
   bool is_replaying() const;
+  /// Returns true while the state tree is far below the final height. A leader commits what it proposes, so unlike
+  /// is_replaying(), this never holds for one that makes progress.
+  bool is_committing_old_blocks() const;
   /// Returns true if the chain has every block that is known to be final.
   bool has_all_final_blocks() const { return tree_.get_final_height() == final_headers_.get_final_height(); }
   /// Returns the height that the final state would have if no release waited for the sync of a certificate.

@@ -40,6 +40,8 @@ std::optional<ChainExtension> ExtensionBuilder::find_extension(const BlockRefere
 std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockReference& parent, Height proven_height,
                                                                 const std::optional<BlockKey>& order_tip) const {
   const Pipeline& pipeline = context_.pipeline;
+  // A final block counts as proven without a proof.
+  if (parent.height < context_.get_settled_height()) return std::nullopt;
   const BlockHeader* parent_header = pipeline.find_header(parent.height);
   if (parent_header == nullptr || make_reference(*parent_header) != parent) return std::nullopt;
   if (order_tip && pipeline.find_block(*order_tip) == nullptr) return std::nullopt;
@@ -106,7 +108,7 @@ Height ExtensionBuilder::find_merge_end(Height height) const {
 
 void ExtensionBuilder::start_slow_merges(Height last_height) {
   // The boundaries of a run of finished proofs.
-  std::vector<Height> heights{std::max(proposed_height_, context_.pipeline.get_finalized_height())};
+  std::vector<Height> heights{std::max(proposed_height_, context_.get_settled_height())};
   while (heights.back() < last_height) {
     const Height end_height = find_merge_end(heights.back());
     if (end_height > last_height) return;
@@ -121,7 +123,7 @@ void ExtensionBuilder::start_slow_merges(Height last_height) {
 }
 
 bool ExtensionBuilder::merge_range(Height first_height, Height last_height) {
-  first_height = std::max(first_height, context_.pipeline.get_finalized_height());
+  first_height = std::max(first_height, context_.get_settled_height());
   last_height = std::min(last_height, first_height + extension_header_count_max);
   if (first_height >= last_height ||
       find_longest_proof(first_height, last_height).statement.end.sealed_block.height == last_height) {

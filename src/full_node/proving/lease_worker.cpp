@@ -27,9 +27,10 @@ bool LeaseWorker::is_on_other_fork(const BlockKey& block) const {
 }
 
 bool LeaseWorker::is_obsolete(const TaskKey& key, const Task& task) const {
+  if (key.block.height <= context_.get_settled_height()) return true;
   const TailBlock* block = context_.pipeline.find_block(key.block);
   // A grant can overtake the leader's head, so this producer may still have another fork at that height.
-  if (block == nullptr) return task.id != 0 || key.block.height <= context_.pipeline.get_finalized_height();
+  if (block == nullptr) return task.id != 0;
   return key.range.begin >= key.range.end || key.range.end > get_full_range(*block->ordered->block).end;
 }
 
@@ -108,15 +109,14 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
   context_.pipeline.build_witness(witness_range, [=, this](SegmentWitness witness) {
     if (!is_running(key, id)) return;
     context_.record_step(range.begin == key.range.begin ? "first_witness" : "later_witness", tasks_.at(key).start_time);
-    // Senders with many nonce ranges can make a witness exceed the message size.
-    if (range.get_size() > 1 && estimate_witness_size(witness) > job_input_size_max) {
-      const JobPlan half{.segment_count = (plan.segment_count + 1) / 2, .share = 1};
-      return prove_range(key, id, range, {half, half}, on_done);
-    }
     context_.provers.submit_job(
         id, std::move(witness), plan.segment_count,
         [=, this](Result<Proof> proof) {
           if (!is_running(key, id)) return;
+          if (!proof && proof.error().code == "job_too_large" && range.get_size() > 1) {
+            const JobPlan half{.segment_count = (plan.segment_count + 1) / 2, .share = 1};
+            return prove_range(key, id, range, {half, half}, on_done);
+          }
           if (!proof && proof.error().code == "signature_invalid") {
             on_invalid_signature_(context_.pipeline.get_block(key.block.height).ordered, range);
           }

@@ -20,7 +20,7 @@ class LeaseWorker {
   /// The block need not be executed yet.
   void add_lease(const BlockKey& block, const Lease& lease);
   /// Starts the leases whose blocks are executed, and cancels those whose proof the leader has or whose blocks were
-  /// dropped.
+  /// dropped or are final.
   void update();
   /// Drops the leases that have not started, so that a former leader leaves no more work than is running.
   void start_view(uint32_t leader_index);

@@ -98,21 +98,27 @@ void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count,
   const WorkSize size = witness != nullptr
                             ? WorkSize{sum_weights(witness->transactions), segment_count}
                             : WorkSize{0, static_cast<uint32_t>(std::get<MergeInput>(input).children.size())};
+  const bool is_witness = witness != nullptr;
+  const size_t size_max = is_witness && witness->transactions.size() > 1 ? job_input_size_max : message_size_max;
+  const Extent extent = get_extent(input);
   const uint64_t job_id = ++job_count_;
+  SharedBytes request =
+      encode_shared<ProverRequest>(JobRequest{job_id, std::move(input), segment_count, costs_.get_merge_arity()});
+  if (request->size() > size_max)
+    return on_done(make_error("job_too_large", "the job has {} bytes, expected at most {}", request->size(), size_max));
   Job& job = jobs_[job_id];
   job = {.id = job_id,
          .task = task,
+         .request = std::move(request),
          .size = size,
-         .extent = get_extent(input),
+         .extent = extent,
          .on_done = std::move(on_done),
          .planned_index = planned_index};
-  job.request =
-      encode_shared<ProverRequest>(JobRequest{job_id, std::move(input), segment_count, costs_.get_merge_arity()});
   const bool has_backlog = std::ranges::all_of(
       list_preferred_provers(), [&](uint32_t index) { return tracker_.estimate_queue_time(index) > 0s; });
   dispatch_job(job);
   // A merge is too short to show that a prover is slow.
-  if (witness != nullptr) send_probes(job, has_backlog);
+  if (is_witness) send_probes(job, has_backlog);
 }
 
 void ProverPool::send_probes(const Job& job, bool has_backlog) {

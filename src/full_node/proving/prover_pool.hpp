@@ -15,7 +15,7 @@ namespace proofledger {
 using TaskId = uint64_t;
 using ProofCallback = std::function<void(Result<Proof>)>;
 
-/// Leaves room in a message for what an estimate omits.
+/// The largest encoded job of several transactions. A single one may fill a message.
 inline constexpr size_t job_input_size_max = message_size_max / 2;
 
 /// One part of a range.
@@ -45,6 +45,7 @@ class ProverPool {
   /// `owner_index`.
   std::vector<JobPlan> plan_jobs(uint32_t segment_count, uint32_t segment_size, uint32_t owner_index) const;
   /// Calls `on_done` later, unless the task is cancelled first. An error means that the input is invalid.
+  /// It calls it at once, with "job_too_large", if the encoded job exceeds job_input_size_max.
   void submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done,
                   std::optional<uint32_t> planned_index = std::nullopt);
   /// Merges adjacent proofs into one. Calls `on_done` at once if there is only one.

@@ -17,6 +17,13 @@ struct ProvingContext {
   Pipeline& pipeline;
   ProverPool& provers;
   ProofPool& proofs;
+  /// Of the highest stored finality certificate. During a replay it is far above the pipeline's finalized height.
+  Height final_height = 0;
+
+  /// Returns the height up to which the executed blocks are final, and so need no proof.
+  Height get_settled_height() const {
+    return std::max(pipeline.get_finalized_height(), std::min(final_height, pipeline.get_executed_height()));
+  }
 
   void record_step(std::string_view name, TimePoint start_time) const {
     provers.get_timer().record_step(name, start_time);

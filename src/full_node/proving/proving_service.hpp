@@ -30,6 +30,7 @@ class ProvingService {
   void start_leading();
   /// Must follow every rollback of the pipeline, before any other call.
   void handle_rollback();
+  void set_final_height(Height height) { context_.final_height = height; }
   void update();
   void handle_tick();
 
@@ -46,7 +47,7 @@ class ProvingService {
   /// Returns the height of the first block without a lease, if this producer's provers are idle.
   std::optional<Height> find_unleased_height() const;
   /// Every block up to this height is final or has a proof here.
-  Height get_proven_height() const { return std::max(proven_height_, context_.pipeline.get_finalized_height()); }
+  Height get_proven_height() const { return std::max(proven_height_, context_.get_settled_height()); }
   /// Returns the height up to which no lease of this producer needs the state tree any more.
   Height get_commit_target() const;
   /// While its provers are lent, this producer has no jobs with which a straggler could show its recovery.

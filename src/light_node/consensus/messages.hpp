@@ -196,7 +196,7 @@ struct ProducerStatus {
   SyncState state;
   /// Empty, or for each producer the restart challenge that it names as overdue, or zero. See ChallengeMonitor.
   std::vector<Hash> overdue_challenges;
-  /// The sender is about to stop, and is to lead no view.
+  /// The sender is about to stop or is catching up, and is to lead only if no other candidate can.
   bool is_draining = false;
   /// About once a second: the validators whose votes passed through the sender. See VoteParticipation.
   std::optional<SignerSet> voters;

@@ -415,6 +415,9 @@ size_t estimate_witness_size(const SegmentWitness& witness) {
   for (const Account& account : witness.accounts) {
     size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
     if (!account.reservations.is_empty()) size += encode(account.reservations).size();
+    if (account.controls) size += sizeof(AccountControls);
+    if (const SignerState* signers = find_signers(account.controls))
+      size += std::span(signers->policy.keys).size_bytes();
   }
   for (const Bytes& id_trie : witness.id_tries) size += id_trie.size();
   if (witness.registry)
