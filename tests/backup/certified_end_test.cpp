@@ -97,6 +97,12 @@ TEST_F(CertifiedEndTest, BackupAwaitsTheBlockOfACertificate) {
   EXPECT_TRUE(back_up_source().is_complete());
 }
 
+TEST_F(CertifiedEndTest, DroppedBlocksAreNotAwaited) {
+  block_store->append_blocks(make_test_branch(blocks[0]->block->get_key(), 2000, 1));
+  finalize_blocks(3);
+  EXPECT_EQ(wait_for_final_log_end(source_directory).value_or(BlockLogEnd()).height, 3);
+}
+
 TEST_F(CertifiedEndTest, OnlyLaterBlocksAboveTheFinalHeightAreRemoved) {
   finalize_blocks(3);
   const BlockLogEnd end = wait_for_final_log_end(source_directory).value();

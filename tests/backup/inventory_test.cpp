@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "backup/backup.hpp"
+#include "files/text_file.hpp"
 #include "history/block_store.hpp"
 #include "net/host.hpp"
+#include "objects/offloaded_height_file.hpp"
 #include "storage/header_store.hpp"
 #include "storage/record_log.hpp"
 #include "support/temporary_directory.hpp"
@@ -55,6 +57,19 @@ TEST_F(BackupInventoryTest, CorruptFinalBlockIsReported) {
   const BackupInventory inventory = create_backup_with_corrupt_record(RecordLog::page_size);
   EXPECT_EQ(inventory.missing_block_count, 1);
   EXPECT_THAT(inventory.corrupt_paths, testing::ElementsAre("data/" + block_path));
+}
+
+TEST_F(BackupInventoryTest, OffloadedHeightHidesNoMissingBlock) {
+  write_offloaded_height(file_system, source_directory, chain.get_context().chain_id, 1024);
+  EXPECT_EQ(create_backup_with_corrupt_record(RecordLog::page_size).missing_block_count, 1);
+}
+
+TEST_F(BackupInventoryTest, RestoreHasTheLatestTokenRegistry) {
+  replace_text_file(source_directory / "latest-tokens.json", "{}", Durability::synced);
+  const std::filesystem::path backup_directory = directory.get_path() / "backup";
+  ASSERT_TRUE(create_backup({.data_directory = source_directory, .output_directory = backup_directory}));
+  ASSERT_TRUE(restore_backup(backup_directory, directory.get_path() / "restored"));
+  EXPECT_EQ(read_text_file(directory.get_path() / "restored/latest-tokens.json").value_or(""), "{}");
 }
 
 TEST_F(BackupInventoryTest, HeadersWithoutARoleAreIncomplete) {

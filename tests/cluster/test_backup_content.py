@@ -47,7 +47,8 @@ class BackupContentTest(ClusterTestCase):
         report = run_command("backup", data_directory=self.source, output=output, **options)
         verification = run_command("restore", output, verify_only=True)
         self.assertEqual(verification, {field: report[field] for field in verification})
-        self.assertEqual(run_command("restore", output, data_directory=f"{output}-restored"), verification)
+        self.assertEqual(run_command("restore", output, data_directory=f"{output}-restored"),
+                         verification | {"ok": True})
         return report
 
     def test_intact_source_is_complete(self):

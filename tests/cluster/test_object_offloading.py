@@ -96,8 +96,9 @@ class ObjectOffloadingTest(ObjectStoreTestCase):
         wait_until("the new disk has offloaded", lambda: not self.has_first_segment(NAMES[1]))
         self.assertTrue(self.has_payment(NAMES[1]))
         backup = self.cluster.run_command("backup", node=NAMES[1], output=self.get_path("holder-backup"))
-        self.assertTrue(backup["complete"], backup)
-        self.assertGreaterEqual(backup["offloaded_height"], 1024)
+        self.assertEqual((backup["complete"], backup["first_missing_block_height"], backup["corrupt_files"],
+                          backup["missing_headers"], backup["missing_handovers"]), (False, 1, [], 0, 0), backup)
+        self.assertTrue(1024 <= backup["last_missing_block_height"] <= backup["offloaded_height"], backup)
 
         self.wait_until_shipped(1024, field="snapshot_height")
         self.cluster.stop()

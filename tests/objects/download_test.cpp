@@ -104,7 +104,9 @@ TEST_F(DownloadTest, SkipsOnlyTheSegmentsBelowTheSnapshot) {
   const BackupInventory inventory = download({.skips_old_blocks = true}).value().backup.inventory;
   EXPECT_EQ(inventory.offloaded_height, 1024);
   EXPECT_EQ(inventory.missing_segment_count, 1);
-  EXPECT_TRUE(inventory.is_complete());
+  EXPECT_EQ(inventory.missing_block_count, 1024);
+  EXPECT_EQ(inventory.last_missing_block_height, 1024);
+  EXPECT_FALSE(inventory.is_complete());
 }
 
 }  // namespace

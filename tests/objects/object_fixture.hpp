@@ -6,6 +6,7 @@
 
 #include "backup/download.hpp"
 #include "chain/epoch_history.hpp"
+#include "ledger/generation_rules.hpp"
 #include "net/host.hpp"
 #include "objects/block_offloader.hpp"
 #include "objects/memory_object_store.hpp"
@@ -33,11 +34,29 @@ struct TestHolder {
       const BatchPtr batch = make_test_batch(chain, 0, parent.height, transaction_count);
       blocks.back() = create_block(blocks.back()->get_manifest().get_parent_key(), branch, {&batch, 1});
     }
+    append_certified_blocks(blocks);
+  }
+
+  /// Appends the start of `generation`, and `count` more blocks, with one certificate.
+  void start_generation(const Generation& generation, size_t count = 0) {
+    const Hash& chain_id = chain.get_context().chain_id;
+    const SigningKey key = chain.get_signing_key(make_producer_id(0));
+    const BatchPtr batch = seal_batch(chain_id, key, {}, {make_generation_transaction({{generation}}, chain_id, key)});
+    const OrderedBlockPtr start = create_block(get_key(get_height()), 0, {&batch, 1});
+    auto blocks = make_test_branch(start->block->get_key(), count);
+    blocks.insert(blocks.begin(), start);
+    append_certified_blocks(blocks);
+  }
+
+  void append_certified_blocks(std::span<const OrderedBlockPtr> blocks) {
+    const BlockHeader parent = header_store->get_last_header();
     std::vector<BlockHeader> headers;
     for (const OrderedBlockPtr& ordered : blocks) {
       BlockHeader header = make_test_headers(headers.empty() ? parent : headers.back(), 1).front();
       header.epoch = chain.get_context().membership.epoch;
       header.ordering_id = ordered->block->get_key().ordering_id;
+      header.transaction_count = ordered->block->descriptor.transaction_count;
+      header.timestamp_ms += std::exchange(pause_ms, 0);
       headers.push_back(header);
     }
     block_store->append_blocks(blocks);
@@ -74,7 +93,7 @@ struct TestHolder {
   Status ship_all_blocks(BlockShipper& shipper, uint64_t generation = 0) const {
     Result<Height> height = 0;
     do {
-      height = shipper.ship_next_blocks(get_height(), generation);
+      height = shipper.ship_next_blocks(get_height(), std::array{Generation{generation}});
     } while (height && *height < get_height());
     return height.map([](Height) {});
   }
@@ -86,6 +105,8 @@ struct TestHolder {
   std::unique_ptr<HeaderStore> header_store;
   std::unique_ptr<OffloadingBlockStore> block_store;
   std::deque<BlockShipper> shippers;
+  /// Delays the timestamp of the next block.
+  uint64_t pause_ms = 0;
 };
 
 class ObjectTest : public testing::Test {

@@ -37,7 +37,7 @@ TEST_F(ShippingTest, NewProcessResumesAtTheLastShippedSegment) {
   ship_chain(holder);
   holder.append_blocks(3000);
   BlockShipper& shipper = holder.create_shipper(get_store());
-  EXPECT_EQ(shipper.ship_next_blocks(holder.get_height(), 0).value(), 2048 + object_step_block_count);
+  EXPECT_EQ(shipper.ship_next_blocks(holder.get_height(), {}).value(), 2048 + object_step_block_count);
 }
 
 TEST_F(ShippingTest, HoldersShareAStoreWithoutUploadingABlockTwice) {
@@ -75,12 +75,58 @@ TEST_F(ShippingTest, PrunedHolderContinuesOnlyWhatAnotherHasShipped) {
   EXPECT_EQ(download().value().last_header.height, 1103);
 }
 
+TEST_F(ShippingTest, DownloadKeepsTheBlocksAfterTheLastCertificate) {
+  holder.append_blocks(10);
+  holder.append_blocks(100);
+  ASSERT_EQ(holder.create_shipper(get_store()).ship_next_blocks(110, {}).value(), object_step_block_count);
+  const DownloadReport report = download().value();
+  EXPECT_EQ(report.backup.inventory.final_height, 10);
+  const auto blocks =
+      BlockStore::open(holder.file_system, output_directory / "data/blocks", chain.get_context().chain_id);
+  EXPECT_EQ(blocks.value()->list_blocks(1).size(), object_step_block_count);
+}
+
+class KeptBlocksTest : public ObjectTest {
+ protected:
+  /// The lock is at height 10, the start at 111, and the first certificate that covers the start at 140.
+  KeptBlocksTest() {
+    holder.append_blocks(10);
+    holder.append_blocks(50);
+    holder.append_blocks(50);
+    holder.start_generation(generation, 29);
+    holder.append_blocks(100);
+  }
+
+  const Generation generation{.number = 7, .lock_height = 10, .retired_account_count = 1};
+};
+
+TEST_F(KeptBlocksTest, NoHeadIsBetweenTheLockAndTheStart) {
+  BlockShipper& shipper = holder.create_shipper(get_store());
+  ASSERT_EQ(shipper.ship_next_blocks(10, {}).value(), 10);
+  for (uint64_t write_count = 0; write_count < 1000; write_count += 10) {
+    get_store().remaining_write_count = 10;
+    std::ignore = shipper.ship_next_blocks(holder.get_height(), {&generation, 1});
+    const Height height = select_branch(stores, chain.get_context(), {}).value().run_names.back().height;
+    ASSERT_TRUE(height == 10 || height >= 140) << height;
+  }
+  EXPECT_EQ(download().value().last_header.height, holder.get_height());
+}
+
+TEST_F(KeptBlocksTest, DownloadRefusesAFinalHeightBetweenTheLockAndTheStart) {
+  ship_chain(holder);
+  for (const Height height : {60, 110, 111, 139})
+    EXPECT_EQ(get_error_code(download({.height = height})), "height_splits_recovery") << height;
+  // At height 59 the kept blocks have no certificate, so the next recovery retires their wallets again.
+  for (const Height height : {10, 59, 140}) EXPECT_EQ(get_error_code(download({.height = height})), "ok") << height;
+}
+
 class BranchTest : public ObjectTest {
  protected:
   /// Store 0 has the lost chain of `holder`, which `restored_holder` leaves after height 1,000.
   BranchTest() {
     for (TestHolder* source : {&holder, &restored_holder}) source->append_blocks(1000);
     holder.append_blocks(100, 1);
+    restored_holder.pause_ms = 1000;
     restored_holder.append_blocks(50, 2);
     ship_chain(holder);
   }
@@ -101,7 +147,8 @@ TEST_F(BranchTest, NewGenerationWinsAndChangesNoObjectOfTheLostChain) {
 TEST_F(BranchTest, HeadOfALaggingStoreHidesNoLaterBlock) {
   ship_chain(restored_holder, 0, 7);
   // Generation 8 has lost no block. Its head is an ancestor of both branches.
-  ASSERT_EQ(restored_holder.create_shipper(get_store(1)).ship_next_blocks(1050, 8).value(), object_step_block_count);
+  ASSERT_EQ(restored_holder.create_shipper(get_store(1)).ship_next_blocks(1050, std::array{Generation{8}}).value(),
+            object_step_block_count);
   const DownloadReport report = download().value();
   EXPECT_EQ(report.last_header, restored_holder.header_store->get_last_header());
   EXPECT_THAT(report.branch.other_heads, testing::ElementsAre(ChainHead{0, holder.get_name(1100)}));
@@ -111,6 +158,26 @@ TEST_F(BranchTest, BranchesOfOneGenerationNeedAChoice) {
   ship_chain(restored_holder);
   EXPECT_EQ(get_error_code(download()), "history_forked");
   EXPECT_EQ(download({.head = restored_holder.get_name(1050)}).value().last_header.height, 1050);
+}
+
+TEST_F(BranchTest, LaterGenerationDoesNotHideAChainThatContinued) {
+  ship_chain(restored_holder, 0, 7);
+  holder.pause_ms = 2000;
+  holder.append_blocks(1);
+  ship_chain(holder);
+  EXPECT_EQ(get_error_code(download()), "history_forked");
+  // A second generation of the rehearsal is later than the live head, but its branch is not.
+  restored_holder.pause_ms = 5000;
+  restored_holder.append_blocks(1);
+  ship_chain(restored_holder, 0, 8);
+  EXPECT_EQ(get_error_code(download()), "history_forked");
+  EXPECT_EQ(download({.head = holder.get_name(1101)}).value().last_header.height, 1101);
+}
+
+TEST_F(BranchTest, SuggestedHeadIsNoShortPrefix) {
+  ASSERT_TRUE(holder.create_shipper(get_store(1)).ship_next_blocks(1100, std::array{Generation{8}}));
+  get_store(2).is_down = true;
+  EXPECT_THAT(download().error().message, testing::EndsWith(format_header_name(holder.get_name(1100))));
 }
 
 TEST_F(BranchTest, UnreadableHeadDoesNotSelectTheLostChain) {

@@ -97,7 +97,10 @@ export class LocalCluster {
 
   /** Runs a command that must succeed, and returns the event that says whether it did. */
   async runTool(commandArguments: string[], signal?: AbortSignal): Promise<Assertion> {
-    return createToolAssertion(commandArguments, await this.runCommand(commandArguments, signal));
+    const { isSuccess, output } = await this.runCommand(commandArguments, signal);
+    // The backup of a sharding, offloading or damaged holder is written, and exits with 1.
+    const isIncompleteBackup = commandArguments[0] === "backup" && output.complete === false;
+    return createToolAssertion(commandArguments, { isSuccess: isSuccess !== isIncompleteBackup, output });
   }
 
   /** Creates the cluster with `genesis`, so that it needs tokens, and starts it. */

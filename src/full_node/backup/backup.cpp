@@ -294,7 +294,7 @@ class BackupWriter {
         if (!file || path.extension() == ".tmp" || path.extension() == spare_copy_extension) continue;
         if (name == "evidence" || name == "consensus" || name == "handovers" || name == "identity" ||
             name == "timestamps" || name == "rules-heights" || name == "unprovable-heights" ||
-            name == pruned_timestamps_file_name || name == pruned_height_file_name ||
+            name == "latest-tokens.json" || name == pruned_timestamps_file_name || name == pruned_height_file_name ||
             (!name.starts_with("voting-") && read_file_identity(*file))) {
           copy_file(path);
         } else {

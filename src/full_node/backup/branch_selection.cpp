@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "objects/chain_heads.hpp"
 #include "objects/object_reads.hpp"
 
 namespace proofledger {
@@ -27,32 +28,39 @@ Status collect_heads(const ObjectStores& stores, const ObjectKeys& keys, ChainHe
   return status;
 }
 
-Result<HeaderRun> read_run(const ObjectStores& stores, const ObjectKeys& keys, const HeaderName& name) {
-  return read_any_copy(stores, keys.get_run_key(name),
-                       [&](ByteSpan content) { return decode_header_run(content, name); });
-}
-
 bool contains_header(const HeaderRun& run, const HeaderName& name) {
   const Height index = name.height - run.entries.front().header.height;
   return index < run.entries.size() && make_header_name(run.entries[index].header) == name;
 }
 
-Result<bool> is_descendant(const ObjectStores& stores, const ObjectKeys& keys, HeaderName name,
-                           const HeaderName& ancestor) {
-  while (name.height > ancestor.height) {
-    const auto run = read_run(stores, keys, name);
-    PROOFLEDGER_RETURN_IF_ERROR(run);
-    if (contains_header(*run, ancestor)) return true;
-    name = run->get_parent_name();
-  }
-  return name == ancestor;
+/// The result keeps the last run that it has read, and refers to the arguments.
+BranchHeaderReader make_header_reader(const ObjectStores& stores, const ObjectKeys& keys, const Branch& branch) {
+  return [&, run = HeaderRun()](Height height) mutable -> Result<BlockHeader> {
+    if (run.entries.empty() || height - run.entries.front().header.height >= run.entries.size()) {
+      const auto name = std::ranges::lower_bound(branch.run_names, height, {}, &HeaderName::height);
+      auto next_run = read_header_run(stores, keys, *name);
+      PROOFLEDGER_RETURN_IF_ERROR(next_run);
+      if (height < next_run->entries.front().header.height)
+        return make_error("object_damaged", "{} was replaced during the download", keys.get_run_key(*name));
+      run = std::move(*next_run);
+    }
+    return run.entries[height - run.entries.front().header.height].header;
+  };
+}
+
+/// Returns the name of `head`, with what an operator needs to choose between two heads.
+std::string describe_head(const ObjectStores& stores, const ObjectKeys& keys, const ChainHead& head) {
+  const auto timestamp = read_header_run(stores, keys, head.name).map([](const HeaderRun& run) {
+    return fmt::format(", timestamp_ms {}", run.entries.back().header.timestamp_ms);
+  });
+  return fmt::format("{} (generation {}{})", format_header_name(head.name), head.generation, timestamp.value_or(""));
 }
 
 Result<Branch> read_branch(const ObjectStores& stores, const ChainContext& chain, HeaderName name, ChainHeads heads) {
   const ObjectKeys keys(chain.chain_id);
   Branch branch;
   while (name.height != 0) {
-    const auto run = read_run(stores, keys, name);
+    const auto run = read_header_run(stores, keys, name);
     PROOFLEDGER_RETURN_IF_ERROR(run);
     branch.run_names.push_back(name);
     std::erase_if(heads, [&](const ChainHead& other) { return contains_header(*run, other.name); });
@@ -72,21 +80,23 @@ Result<Branch> read_newest_branch(const ObjectStores& stores, const ChainContext
     const ChainHead newest = *candidates.begin();
     auto branch = read_branch(stores, chain, newest.name, heads);
     PROOFLEDGER_RETURN_IF_ERROR(branch);
+    const BranchHeaderReader read_header = make_header_reader(stores, keys, *branch);
     ChainHeads descendants;
     for (const ChainHead& other : branch->other_heads) {
       if (!candidates.contains(other)) continue;
-      if (other.generation == newest.generation) {
+      const Result<HeadRelation> relation = classify_head(stores, keys, other, newest, read_header);
+      if (!relation) {
+        return make_error(relation.error().code, "{}. So the head {} may be later than {}; select one with --head",
+                          relation.error().message, format_header_name(other.name), format_header_name(newest.name));
+      }
+      if (*relation == HeadRelation::conflicting) {
         return make_error("history_forked",
-                          "the heads {} and {} conflict, and both have generation {}; select one with --head",
-                          format_header_name(newest.name), format_header_name(other.name), newest.generation);
+                          "the heads {} and {} conflict, and neither branch began after the other had ended, in a "
+                          "later generation. Select the live chain with --head; a rehearsal or a rolled-back chain "
+                          "can have the higher generation",
+                          describe_head(stores, keys, newest), describe_head(stores, keys, other));
       }
-      const Result<bool> extends_newest = is_descendant(stores, keys, other.name, newest.name);
-      if (!extends_newest) {
-        return make_error(extends_newest.error().code, "{}. So the head {} may extend {}; select one with --head",
-                          extends_newest.error().message, format_header_name(other.name),
-                          format_header_name(newest.name));
-      }
-      if (*extends_newest) descendants.insert(other);
+      if (*relation == HeadRelation::descendant) descendants.insert(other);
     }
     if (descendants.empty()) return branch;
     candidates = std::move(descendants);
@@ -101,10 +111,14 @@ Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& cha
   const Status listing_status = collect_heads(stores, keys, heads);
   if (head) return read_branch(stores, chain, *head, heads);
   if (!listing_status) {
-    return make_error(
-        listing_status.error().code, "{}. Without it, the newest head is unknown{}", listing_status.error().message,
-        heads.empty() ? ""
-                      : "; to take the newest readable one, pass --head " + format_header_name(heads.begin()->name));
+    std::string advice;
+    if (!heads.empty()) {
+      const auto branch = read_newest_branch(stores, chain, heads);
+      advice = branch ? "; to take the newest readable one, pass --head " + format_header_name(branch->run_names.back())
+                      : ". Among the others, " + branch.error().message;
+    }
+    return make_error(listing_status.error().code, "{}. Without it, the newest head is unknown{}",
+                      listing_status.error().message, advice);
   }
   if (heads.empty()) return make_error("history_missing", "no store has an object under {}", keys.get_head_prefix());
   return read_newest_branch(stores, chain, heads);

@@ -13,9 +13,9 @@ struct Branch {
 };
 
 /// Follows the hashes of the headers from `head` to the genesis. Without `head`, it takes the highest head of the
-/// highest generation, and fails with "history_forked" if another head of that generation is not its ancestor. It
-/// repeats that among the heads which extend the selected one. Every store must then answer, because any may have the
-/// newest head. Fails with "history_missing" if there is none. Blocking.
+/// highest generation, and fails with "history_forked" if classify_head() finds another one conflicting. It repeats
+/// that among the heads which extend the selected one. Every store must then answer, because any may have the newest
+/// head. Fails with "history_missing" if there is none. Blocking.
 Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& chain, std::optional<HeaderName> head);
 
 }  // namespace proofledger

@@ -1,6 +1,7 @@
 #include "backup/certified_end.hpp"
 
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "history/block_segment.hpp"
@@ -16,6 +17,8 @@ namespace fs = std::filesystem;
 constexpr Duration poll_interval = 50ms;
 /// Without a new certificate for this long, the node is stopped or its chain is halted.
 constexpr Duration finality_timeout = 5s;
+/// Bounds the wait on a chain that grows, but does not reach the end of the log.
+constexpr Duration log_end_timeout = 60s;
 constexpr Duration block_timeout = 2s;
 
 std::map<Height, fs::path> list_block_files(const fs::path& data_directory) {
@@ -37,17 +40,80 @@ void visit_records(const fs::path& path, const Visitor& visit) {
   }
 }
 
-Height read_highest_block_height(const fs::path& data_directory) {
-  const std::map<Height, fs::path> paths = list_block_files(data_directory);
-  Height height = 0;
-  for (const fs::path& path : paths | std::views::values | std::views::reverse) {
-    visit_records(get_offset_path(path), [&](const Record& record) {
-      const OffsetRecord commit = decode<OffsetRecord>(record.payload).value_or(OffsetRecord());
-      for (const BlockOffset& block : commit.blocks) height = std::max(height, block.key.height);
-    });
-    if (height != 0) break;
+/// Returns the offset of each block in the block file `path`.
+std::map<BlockKey, uint64_t> read_block_offsets(const fs::path& path) {
+  std::map<BlockKey, uint64_t> offsets;
+  visit_records(get_offset_path(path), [&](const Record& record) {
+    const OffsetRecord commit = decode<OffsetRecord>(record.payload).value_or(OffsetRecord());
+    for (const auto& [key, offset] : commit.blocks) offsets[key] = offset;
+  });
+  return offsets;
+}
+
+/// The blocks from the final one on, at one moment. It reads the parent of a block only if that can matter.
+class StoredTail {
+ public:
+  StoredTail(const fs::path& data_directory, Height final_height) {
+    const std::map<Height, fs::path> paths = list_block_files(data_directory);
+    for (const auto& [first_height, path] : paths | std::views::reverse) {
+      const std::shared_ptr<const RecordLog> log = open_shared_log(path);
+      for (const auto& [key, offset] : read_block_offsets(path)) {
+        if (log && key.height > final_height) blocks_[key] = {log, offset};
+      }
+      if (first_height <= final_height) break;
+    }
   }
-  return height;
+
+  bool is_empty() const { return blocks_.empty(); }
+
+  /// Returns the height of the highest descendant of `ancestor`, or its own.
+  Height find_descendant_height(const BlockKey& ancestor) {
+    std::set<BlockKey> parents{ancestor};
+    for (Height height = ancestor.height;; ++height) {
+      std::set<BlockKey> children;
+      for (auto entry = blocks_.lower_bound({.height = height + 1});
+           entry != blocks_.end() && entry->first.height == height + 1; ++entry) {
+        if (parents.contains(read_parent(entry->second))) children.insert(entry->first);
+      }
+      if (children.empty()) return height;
+      parents = std::move(children);
+    }
+  }
+
+ private:
+  struct Entry {
+    std::shared_ptr<const RecordLog> log;
+    uint64_t offset = 0;
+    std::optional<BlockKey> parent;
+  };
+
+  static std::shared_ptr<const RecordLog> open_shared_log(const fs::path& path) {
+    auto log = open_record_file(get_native_file_system(), path);
+    return log ? std::make_shared<const RecordLog>(std::move(*log)) : nullptr;
+  }
+
+  /// Returns an empty key if the block is unreadable.
+  static BlockKey read_parent(Entry& entry) {
+    if (entry.parent) return *entry.parent;
+    const auto block = entry.log->read_record(entry.offset).and_then([&](const Record& record) {
+      return decode_block_record(record.payload, entry.log->get_format_version());
+    });
+    return entry.parent.emplace(block ? (*block)->get_manifest().get_parent_key() : BlockKey());
+  }
+
+  std::map<BlockKey, Entry> blocks_;
+};
+
+StoredFinality scan_finality(const fs::path& data_directory) {
+  return scan_stored_finality(get_native_file_system(), data_directory / "headers");
+}
+
+bool has_block_of_height(const fs::path& data_directory, Height height) {
+  const std::map<Height, fs::path> paths = list_block_files(data_directory);
+  const auto next = paths.upper_bound(height);
+  if (next == paths.begin()) return height == 0;
+  const std::map<BlockKey, uint64_t> offsets = read_block_offsets(std::prev(next)->second);
+  return !offsets.empty() && offsets.rbegin()->first.height >= height;
 }
 
 bool has_recent_certificate(const fs::path& data_directory) {
@@ -81,19 +147,26 @@ std::optional<BlockLogEnd> wait_for_final_log_end(const fs::path& data_directory
     std::error_code error;
     end.file_sizes[first_height] = fs::file_size(path, error);
   }
-  end.height = read_highest_block_height(data_directory);
-  while (scan_stored_finality(get_native_file_system(), data_directory / "headers").header_height < end.height) {
-    if (!has_recent_certificate(data_directory)) return std::nullopt;
+  StoredTail tail(data_directory, scan_finality(data_directory).header_height);
+  const auto deadline = std::chrono::steady_clock::now() + log_end_timeout;
+  while (true) {
+    const StoredFinality finality = scan_finality(data_directory);
+    if (!finality.certificate && tail.is_empty()) return end;
+    if (finality.certificate) {
+      const BlockReference& final_block = finality.certificate->vote.justify_tip;
+      end.height = tail.find_descendant_height({final_block.height, final_block.ordering_id});
+      if (end.height <= finality.header_height) return end;
+    }
+    if (!has_recent_certificate(data_directory) || std::chrono::steady_clock::now() >= deadline) return std::nullopt;
     std::this_thread::sleep_for(poll_interval);
   }
-  return end;
 } catch (const IoError&) {
   return std::nullopt;
 }
 
 void wait_for_stored_block(const fs::path& data_directory, Height height) try {
   const auto deadline = std::chrono::steady_clock::now() + block_timeout;
-  while (has_recent_certificate(data_directory) && read_highest_block_height(data_directory) < height &&
+  while (has_recent_certificate(data_directory) && !has_block_of_height(data_directory, height) &&
          std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(poll_interval);
   }

@@ -11,14 +11,14 @@ namespace proofledger {
 
 /// The block log of a data directory at one moment.
 struct BlockLogEnd {
-  /// Of the highest block, on any fork.
+  /// Of the final block that ends or replaces the stored ones. Dropped forks can be higher.
   Height height = 0;
   /// Of the block files, by the first height of their segment.
   std::map<Height, uint64_t> file_sizes;
 };
 
-/// Returns the current end of the block log once the node has final headers up to its height. Returns nothing if
-/// finality has stopped below it, or if a read fails.
+/// Returns the current end of the block log once none of its blocks descends from the last final header. Returns
+/// nothing if finality has stopped before that, after a timeout, or if a read fails.
 std::optional<BlockLogEnd> wait_for_final_log_end(const std::filesystem::path& data_directory);
 
 /// A running holder can have a certificate shortly before its block. Returns once the block log has reached `height`,

@@ -8,6 +8,7 @@
 #include "net/host.hpp"
 #include "node/directory_identity.hpp"
 #include "objects/block_shipper.hpp"
+#include "objects/generation_starts.hpp"
 #include "objects/object_reads.hpp"
 #include "objects/offloaded_height_file.hpp"
 #include "storage/finality_copy.hpp"
@@ -69,30 +70,45 @@ class Download {
   }
 
   Status download_headers(const Branch& branch) {
-    // Their certificate is yet to come.
-    std::vector<BlockHeader> headers;
-    const Height height_max = options_.height == 0 ? UINT64_MAX : options_.height;
+    const Height last_height = options_.height == 0 ? branch.run_names.back().height : options_.height;
+    Height parent_height = 0;
     for (const HeaderName& name : branch.run_names) {
-      const Height parent_height = get_final_height() + headers.size();
       const auto run = read_any_copy(stores_, keys_.get_run_key(name),
                                      [&](ByteSpan content) { return verify_run(content, name, parent_height); });
       PROOFLEDGER_RETURN_IF_ERROR(run);
+      parent_height = name.height;
       for (const auto& [header, certificate] : run->entries) {
-        headers.push_back(header);
-        if (!certificate) continue;
-        if (header.height > height_max) {
-          headers.resize(height_max - get_final_height());
-          tail_headers_ = std::move(headers);
-          return store_handovers();
+        if (header.height > last_height) {
+          PROOFLEDGER_RETURN_IF_ERROR(check_uncertified_start(header));
+          continue;
         }
-        header_store_->append({std::exchange(headers, {}), *certificate});
+        tail_headers_.push_back(header);
+        if (!certificate) continue;
+        header_store_->append({std::exchange(tail_headers_, {}), *certificate});
         last_certificate_ = certificate;
       }
-      if (get_final_height() == height_max) return store_handovers();
     }
-    if (options_.height == 0 && get_final_height() != 0) return store_handovers();
-    return make_error("history_missing", "the last certified height in the stores is {}, expected at least {}",
-                      get_final_height(), std::max<Height>(options_.height, 1));
+    for (const BlockHeader& header : tail_headers_) PROOFLEDGER_RETURN_IF_ERROR(check_uncertified_start(header));
+    return store_handovers();
+  }
+
+  /// `header` is above the final height of the download. See generation_starts.hpp.
+  Status check_uncertified_start(const BlockHeader& header) const {
+    const auto start = read_retiring_start(header, std::bind_front(&Download::read_block, this));
+    // The block that is unreadable may be the reason for `options_.height`.
+    if (!start && is_object_damage(start.error())) return {};
+    PROOFLEDGER_RETURN_IF_ERROR(start);
+    if (!*start || (*start)->lock_height >= get_final_height()) return {};
+    return make_error("height_splits_recovery",
+                      "the download would have the final height {}, with blocks that a recovery kept above height {}, "
+                      "but without a certificate of block {}, which retires the wallets that they open. Pass a "
+                      "--height of at most {}, or one that includes that certificate",
+                      get_final_height(), (*start)->lock_height, header.height, (*start)->lock_height);
+  }
+
+  Result<OrderedBlockPtr> read_block(const BlockKey& key) const {
+    return read_any_copy(stores_, keys_.get_block_key(key),
+                         [&](ByteSpan content) { return decode_block_object(content, key); });
   }
 
   /// Makes the headers durable, with the hand-overs that they lead to.
@@ -173,10 +189,9 @@ class Download {
       const Status status = run_fallible_tasks(pool_, blocks.size(), [&](size_t index) -> Status {
         const auto header = read_header(first_height + index);
         PROOFLEDGER_RETURN_IF_ERROR(header);
-        const BlockKey key{header->height, header->ordering_id};
-        return read_any_copy(stores_, keys_.get_block_key(key),
-                             [&](ByteSpan content) { return decode_block_object(content, key); })
-            .map([&](OrderedBlockPtr block) { blocks[index] = std::move(block); });
+        return read_block({header->height, header->ordering_id}).map([&](OrderedBlockPtr block) {
+          blocks[index] = std::move(block);
+        });
       });
       PROOFLEDGER_RETURN_IF_ERROR(status);
       (*block_store)->append_blocks(blocks);
@@ -194,8 +209,7 @@ class Download {
   EpochHistory epochs_;
   std::unique_ptr<HeaderStore> header_store_;
   std::optional<QuorumCertificate> last_certificate_;
-  /// The verified headers up to the chosen height whose certificate is above it. Only their blocks are stored, which
-  /// the recovery keeps.
+  /// The headers after the last certificate. Only their blocks are stored, which the recovery keeps.
   std::vector<BlockHeader> tail_headers_;
 };
 
@@ -206,6 +220,8 @@ Result<DownloadReport> download_backup(const ObjectStores& stores, const std::sh
   PROOFLEDGER_RETURN_IF_ERROR(check_output_is_empty(options.output_directory));
   auto branch = select_branch(stores, *chain, options.head);
   PROOFLEDGER_RETURN_IF_ERROR(branch);
+  if (const Height height = branch->run_names.back().height; options.height > height)
+    return make_error("history_missing", "the stores end at height {}, expected at least {}", height, options.height);
   create_output_directory(options.output_directory);
   const auto last_header = Download(stores, chain, options).write_data_directory(*branch);
   PROOFLEDGER_RETURN_IF_ERROR(last_header);

@@ -13,7 +13,7 @@ struct DownloadOptions {
   std::filesystem::path output_directory;
   /// The branch to download. By default, select_branch() takes the newest.
   std::optional<HeaderName> head;
-  /// The last height to download; 0 for the last certified one.
+  /// The last height to download; 0 for that of the head.
   Height height = 0;
   /// Leaves the blocks below the snapshot in the stores, and marks them as offloaded.
   bool skips_old_blocks = false;
@@ -29,7 +29,8 @@ struct DownloadReport {
 };
 
 /// Fails with "object_damaged" if no store has an intact copy of a needed block or header, with "history_missing" if
-/// the branch has no certified `options.height`, or like select_branch(). The output then has no manifest.
+/// the branch ends below `options.height`, with "height_splits_recovery" if the last certificate is between a
+/// generation's lock and its start, or like select_branch(). The output then has no manifest.
 Result<DownloadReport> download_backup(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain,
                                        const DownloadOptions& options);
 

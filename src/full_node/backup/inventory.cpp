@@ -236,10 +236,8 @@ class InventoryReader {
       const bool has_block =
           final_key != nullptr ? blocks.keys.contains(*final_key) : blocks.find_key(height) != nullptr;
       if (!is_holder || has_block) continue;
-      if (height > inventory_.offloaded_height) {
-        if (++inventory_.missing_block_count == 1) inventory_.first_missing_block_height = height;
-        inventory_.last_missing_block_height = height;
-      }
+      if (++inventory_.missing_block_count == 1) inventory_.first_missing_block_height = height;
+      inventory_.last_missing_block_height = height;
       if (height <= counted_height) continue;
       ++inventory_.missing_segment_count;
       counted_height = (height + segment_height_count - 1) / segment_height_count * segment_height_count;

@@ -14,7 +14,7 @@ struct BackupInventory {
   uint64_t missing_handover_count = 0;
   /// The counts of headers and blocks below cover the heights above this one, up to final_height.
   Height pruned_height = 0;
-  /// The blocks up to this height are in object stores, and do not count in missing_block_count.
+  /// The source relied on object stores for the blocks up to this height. Absent ones count as missing.
   Height offloaded_height = 0;
   /// Includes the headers whose certificate is lost.
   uint64_t missing_header_count = 0;
@@ -33,7 +33,7 @@ struct BackupInventory {
   /// Files whose source was corrupt. A node repairs them from its peers.
   std::vector<std::string> corrupt_paths;
 
-  /// Returns true if no file is corrupt and no height or epoch is missing, apart from pruned and offloaded ones. A
+  /// Returns true if no file is corrupt and no height or epoch is missing, apart from pruned ones. A
   /// source without any final height cannot be told from one whose volumes are not mounted.
   bool is_complete() const {
     return final_height != 0 && missing_handover_count == 0 && missing_header_count == 0 && missing_block_count == 0 &&

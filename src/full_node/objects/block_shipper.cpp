@@ -1,5 +1,6 @@
 #include "objects/block_shipper.hpp"
 
+#include "objects/generation_starts.hpp"
 #include "objects/object_reads.hpp"
 
 namespace proofledger {
@@ -57,7 +58,31 @@ Result<HeaderName> BlockShipper::find_shipped_segment(Height final_height) const
   return make_error("shipping_blocked", "the store lacks blocks up to height {}, which this holder has pruned", low);
 }
 
-Result<Height> BlockShipper::ship_next_blocks(Height final_height, uint64_t generation) {
+Height BlockShipper::find_start_end(const Generation& generation, Height final_height) {
+  if (const auto known = start_end_heights_.find(generation.number); known != start_end_heights_.end())
+    return known->second;
+  const BlockReader read_block = [this](const BlockKey& key) { return chain_.block_store.fetch_block(key, 1); };
+  for (Height height = generation.lock_height + 1; height <= final_height; ++height) {
+    const auto start = chain_.header_store.read_header(height).and_then(
+        [&](const BlockHeader& header) { return read_retiring_start(header, read_block); });
+    if (!start) return 0;
+    if (!*start || (*start)->number != generation.number) continue;
+    const auto proof = chain_.header_store.read_finality_proof(height, 1);
+    return proof ? start_end_heights_[generation.number] = proof->headers.back().height : 0;
+  }
+  return 0;
+}
+
+bool BlockShipper::splits_recovery(Height height, Height final_height, std::span<const Generation> generations) {
+  return std::ranges::any_of(generations, [&](const Generation& generation) {
+    return generation.retired_account_count != 0 && generation.lock_height < height &&
+           height < find_start_end(generation, final_height);
+  });
+}
+
+Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<const Generation> generations) {
+  // Readers skip an unreachable store, and at height 0 the rest sends no request.
+  if (!store_.is_reachable()) PROOFLEDGER_RETURN_IF_ERROR(store_.has_object(head_key_));
   // This also finds a bucket that was emptied, and shows whether an idle store is reachable.
   const Result<bool> has_last_run = shipped_name_ ? has_run(*shipped_name_) : false;
   PROOFLEDGER_RETURN_IF_ERROR(has_last_run);
@@ -67,15 +92,19 @@ Result<Height> BlockShipper::ship_next_blocks(Height final_height, uint64_t gene
     shipped_name_ = *name;
     written_head_.name = {};
   }
-  const Height last_height =
-      std::min({final_height, shipped_name_->height + object_step_block_count,
-                round_down_to_object_segment(shipped_name_->height) + object_segment_height_count});
-  if (last_height > shipped_name_->height) {
+  bool is_head_allowed = false;
+  while (!is_head_allowed && shipped_name_->height < final_height) {
+    const Height last_height =
+        std::min({final_height, shipped_name_->height + object_step_block_count,
+                  round_down_to_object_segment(shipped_name_->height) + object_segment_height_count});
     const Status status = read_header_name(last_height).and_then(std::bind_front(&BlockShipper::ship_run, this));
     // Another holder may ship what this one lacks.
     if (!status && status.error().code == "shipping_blocked") shipped_name_.reset();
     PROOFLEDGER_RETURN_IF_ERROR(status);
+    is_head_allowed = !splits_recovery(last_height, final_height, generations);
   }
+  if (splits_recovery(shipped_name_->height, final_height, generations)) return written_head_.name.height;
+  const uint64_t generation = generations.empty() ? 0 : generations.back().number;
   const ChainHead head{std::max(generation, written_head_.generation), *shipped_name_};
   if (head != written_head_ && head.name.height != 0) {
     PROOFLEDGER_RETURN_IF_ERROR(write_object(head_key_, seal_object(encode(head))));

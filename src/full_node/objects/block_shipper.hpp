@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "base/parallel.hpp"
 #include "chain/epoch_source.hpp"
+#include "chain/generation.hpp"
 #include "objects/offloading_block_store.hpp"
 #include "storage/header_store.hpp"
 
@@ -28,9 +31,9 @@ class BlockShipper {
   /// `head_name` must differ for each shipper that has ever written to `store`.
   BlockShipper(const LocalChain& chain, ObjectStore& store, const std::string& head_name);
 
-  /// Ships the next blocks up to `final_height`, whose state has `generation`. Returns the height up to which the store
-  /// has the chain. Fails with "shipping_blocked" if this holder lacks what is next. One call at a time.
-  Result<Height> ship_next_blocks(Height final_height, uint64_t generation);
+  /// Ships the next blocks up to `final_height`, whose state has `generations`. Returns the height up to which the
+  /// store has the chain. Fails with "shipping_blocked" if this holder lacks what is next. One call at a time.
+  Result<Height> ship_next_blocks(Height final_height, std::span<const Generation> generations);
   /// Reads back the block at the shipped `height`, and the run that ends a segment there. Replaces each if it is
   /// missing or damaged, and reads it back again. Thread-safe.
   Status verify_height(Height height);
@@ -44,6 +47,10 @@ class BlockShipper {
   Result<bool> has_run(const HeaderName& name) const;
   /// Returns the last segment end, up to `final_height`, whose run the store has.
   Result<HeaderName> find_shipped_segment(Height final_height) const;
+  /// Returns the first certified height that includes the start of `generation`, or 0 if this holder cannot read it.
+  Height find_start_end(const Generation& generation, Height final_height);
+  /// Returns true if `height` is above the lock of a generation that retires wallets, and lacks its certified start.
+  bool splits_recovery(Height height, Height final_height, std::span<const Generation> generations);
   Result<HeaderRun> read_local_run(Height first_height, Height last_height) const;
   /// Ships the blocks after shipped_name_ up to `last_name`, and then their run.
   Status ship_run(const HeaderName& last_name);
@@ -60,6 +67,8 @@ class BlockShipper {
   WorkerPool pool_{object_request_count_max};
   std::optional<HeaderName> shipped_name_;
   ChainHead written_head_;
+  /// The results of find_start_end(), by the number of the generation.
+  std::map<uint64_t, Height> start_end_heights_;
   std::atomic<uint64_t> uploaded_size_ = 0;
   std::atomic<uint64_t> repair_count_ = 0;
 };

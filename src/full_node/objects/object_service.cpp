@@ -63,7 +63,7 @@ void ObjectService::ship_blocks(Destination& destination) {
   const FinalState state = dependencies_.get_final_state();
   run_job(
       destination.queue,
-      [&destination, state] { return destination.block_shipper.ship_next_blocks(state.height, state.generation); },
+      [&destination, state] { return destination.block_shipper.ship_next_blocks(state.height, state.generations); },
       [this, &destination, state, start_time = scheduler_.get_time()](const Result<Height>& height) {
         const std::string& name = destination.store->get_name();
         if (!height) record_failure("shipping to object store " + name, height.error());

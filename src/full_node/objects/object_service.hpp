@@ -16,8 +16,9 @@ namespace proofledger {
 class ObjectService {
  public:
   struct FinalState {
+    /// While the start of a generation is pending, it does not exceed that generation's lock.
     Height height = 0;
-    uint64_t generation = 0;
+    std::vector<Generation> generations;
     /// Of the newest own final snapshot, or 0.
     Height snapshot_height = 0;
   };

@@ -52,7 +52,12 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                 .replica = replica_,
                 .clients = queries_.get_clients(),
                 .get_certified_height = [this] { return certified_height_; },
-                .get_round_trip = [this] { return sequencer_.get_delay_meter().get_usual_round_trip(); }}),
+                .get_round_trip = [this] { return sequencer_.get_delay_meter().get_usual_round_trip(); },
+                .find_pending_lock_height =
+                    [this] {
+                      const auto pending = sequencer_.get_generation_guard().find_pending_start();
+                      return pending ? std::optional(pending->start.generation.lock_height) : std::nullopt;
+                    }}),
       replica_feed_(
           {.recovery = recovery_.get_context(),
            .tree = replica_.get_tree(),

@@ -46,8 +46,8 @@ StorageService::StorageService(Dependencies dependencies)
   const auto get_final_state = [this]() -> ObjectService::FinalState {
     const Pipeline& pipeline = replica_.get_pipeline();
     if (!pipeline.has_state() || pipeline.is_replacing_state()) return {};
-    return {pipeline.get_finalized_height(), pipeline.get_executor().get_finalized_registry().get_generation(),
-            recovery_.get_served_height()};
+    return {std::min(pipeline.get_finalized_height(), dependencies_.find_pending_lock_height().value_or(UINT64_MAX)),
+            pipeline.get_executor().get_finalized_registry().generations, recovery_.get_served_height()};
   };
   objects_ = std::make_unique<ObjectService>(
       ObjectService::Dependencies{.runtime = context_.runtime,

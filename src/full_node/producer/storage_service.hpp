@@ -19,6 +19,8 @@ class StorageService final : private RecoveryHost {
     // See RecoveryHost for these.
     std::function<Height()> get_certified_height;
     std::function<Duration()> get_round_trip;
+    /// Returns the lock_height of the generation whose start is pending. Only a holder with object stores calls it.
+    std::function<std::optional<Height>()> find_pending_lock_height;
   };
 
   explicit StorageService(Dependencies dependencies);

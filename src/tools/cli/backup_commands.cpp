@@ -92,7 +92,8 @@ CommandOutput summarize_backup(const BackupReport& report) {
                {"first_missing_block_height", inventory.first_missing_block_height},
                {"last_missing_block_height", inventory.last_missing_block_height},
                {"missing_block_segments", inventory.missing_segment_count},
-               {"corrupt_files", boost::json::array(inventory.corrupt_paths.begin(), inventory.corrupt_paths.end())}}};
+               {"corrupt_files", boost::json::array(inventory.corrupt_paths.begin(), inventory.corrupt_paths.end())}},
+      .is_success = inventory.is_complete()};
 }
 
 Result<CommandOutput> run_backup(BackupCommandOptions options) {
@@ -116,7 +117,12 @@ Result<CommandOutput> run_restore(const RestoreOptions& options) {
   if (options.is_verifying_only) return verify_backup(options.backup_directory).map(summarize_backup);
   return find_data_directory(options.node)
       .and_then([&](const auto& data_directory) { return restore_backup(options.backup_directory, data_directory); })
-      .map(summarize_backup);
+      .map([](const BackupReport& report) {
+        // The restore has succeeded, and the node fetches what the backup lacks.
+        CommandOutput output = summarize_backup(report);
+        output.is_success = true;
+        return output;
+      });
 }
 
 Result<CommandOutput> run_download(DownloadCommandOptions options) {
@@ -131,6 +137,10 @@ Result<CommandOutput> run_download(DownloadCommandOptions options) {
   PROOFLEDGER_RETURN_IF_ERROR(stores);
   return download_backup(*stores, *chain, options.download).map([](const DownloadReport& report) {
     CommandOutput output = summarize_backup(report.backup);
+    // Only --skip-old-blocks sets an offloaded height, so the caller has asked for that gap.
+    BackupInventory inventory = report.backup.inventory;
+    if (inventory.last_missing_block_height <= inventory.offloaded_height) inventory.missing_block_count = 0;
+    output.is_success = inventory.is_complete();
     output.json["last_block_height"] = report.last_header.height;
     output.json["last_block_timestamp_ms"] = report.last_header.timestamp_ms;
     output.json["head"] = format_header_name(report.branch.run_names.back());
