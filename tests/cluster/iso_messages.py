@@ -6,7 +6,7 @@ from xml.sax.saxutils import escape
 from payout_case import format_amount
 
 
-def write_credit_transfers(path, sender, rows, execution_date="2026-01-31"):
+def write_credit_transfers(path, sender, rows, execution_date="2026-01-31", message_id="MESSAGE-1"):
     """Writes a schema-valid pain.001.001.09. The accounts are written as they are given."""
     transfers = "".join(
         f"<CdtTrfTxInf><PmtId><EndToEndId>{escape(row.key)}</EndToEndId></PmtId>"
@@ -16,7 +16,7 @@ def write_credit_transfers(path, sender, rows, execution_date="2026-01-31"):
         + "</CdtTrfTxInf>\n" for row in rows)
     path.write_text(f"""<?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
-<GrpHdr><MsgId>MESSAGE-1</MsgId><CreDtTm>2026-01-30T09:00:00</CreDtTm><NbOfTxs>{len(rows)}</NbOfTxs>
+<GrpHdr><MsgId>{message_id}</MsgId><CreDtTm>2026-01-30T09:00:00</CreDtTm><NbOfTxs>{len(rows)}</NbOfTxs>
 <CtrlSum>{format_amount(sum(row.amount for row in rows))}</CtrlSum><InitgPty/></GrpHdr>
 <PmtInf><PmtInfId>GROUP-1</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>{execution_date}</Dt></ReqdExctnDt><Dbtr/>
 <DbtrAcct><Id><Othr><Id>{sender}</Id></Othr></Id></DbtrAcct><DbtrAgt><FinInstnId/></DbtrAgt>

@@ -144,6 +144,14 @@ class SignerTest(ControlCase):
         expired = self.approve_payout(payout, alice, "--valid-for", 1)
         time.sleep(1.5)
         self.assert_refused("approval_expired", "payout", *payout, *results, *expired, key_file=bob)
+        self.assertFalse(results[1].exists())
+        for code, arguments in (("approval_expired", (*payout, *expired)), ("approval_mismatch", (*swapped, *approval)),
+                                ("signature_missing", (*payout, *approval, "--key-file", alice)),
+                                ("hot_key_limit_reached", (*payout, "--key-file", hot_key)),
+                                ("wrong_key", (*payout, "--key-file", self.create_key()[0]))):
+            self.assert_refused(code, "payout", *arguments, "--dry-run")
+        for arguments in (), approval, (*approval, "--key-file", bob):
+            self.run_command("payout", *payout, *arguments, "--dry-run")
         self.assertEqual(self.get_balance(10), "1000000.00")
 
         self.assertEqual(self.run_command("payout", *payout, *results, *approval, key_file=bob)["paid_row_count"], 3)

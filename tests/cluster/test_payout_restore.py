@@ -112,6 +112,17 @@ class PayoutRestoreTest(ClusterTestCase):
             self.assertEqual(self.start_payout().wait_for_json()["is_already_paid"], is_repeat)
         self.assertEqual(self.count_paid_rows(), ROW_COUNT)
 
+    def test_lost_cancellation_stops_the_repetition_until_it_is_repeated(self):
+        backups = self.create_backups()
+        self.cluster.run_command("wallet", "cancel", wallet=SENDER, idempotency_key=ROWS[0].key)
+        self.assert_error(self.start_payout(ROWS[:3], resume=True).wait_for_json(1), "rows_failed")
+        self.restore_cluster(backups)
+        self.assert_error(self.start_payout(ROWS[:3], retry_failed=True).wait_for_json(1), "outcome_lost", ROWS[0].key)
+        self.assertEqual(self.count_paid_rows(), 0)
+        self.cluster.run_command("wallet", "cancel", wallet=SENDER, idempotency_key=ROWS[0].key)
+        self.assertEqual(self.start_payout(ROWS[:3]).wait_for_json(1)["outcomes"], {"applied": 2, "cancelled": 1})
+        self.assertEqual(self.count_paid_rows(), 2)
+
     def test_lost_row_whose_id_is_cancelled_fails_the_run(self):
         command = self.suspend_through_restore()
         self.cluster.run_command("wallet", "cancel", wallet=SENDER, idempotency_key=ROWS[0].key)

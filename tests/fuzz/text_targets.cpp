@@ -141,7 +141,9 @@ Result<PayoutFile> check_payout_file(const fs::path& path) {
   const fs::path results_path = path.string() + ".results";
   const Result<EarlierResults> results =
       write_payout_results(results_path, *file).and_then([&] { return read_payout_results(results_path, *file); });
-  PROOFLEDGER_ASSERT(results && results->removed_rows.empty() && results->attempts[0] && results->attempts[1],
+  PROOFLEDGER_ASSERT(results && results->removed_rows.empty() &&
+                         results->rows[0].state == RecordedResult::State::unknown &&
+                         results->rows[1].state == RecordedResult::State::unknown,
                      "the results lack the id {:?} or {:?}", rows[0].key, rows[1].key);
   return file;
 }

@@ -258,14 +258,17 @@ TEST_F(PayoutFileTest, NumberedCopyHasTheSamePayments) {
 TEST_F(PayoutFileTest, ResultsNameTheRowsOfOneSender) {
   const std::filesystem::path path = directory.get_path() / "results.csv";
   const auto file = read_file("id,recipient,amount,reference\n=a;@b,2,1,=1+1\nc,3,1,007", 2, 200).value();
-  EXPECT_THAT(read_payout_results(path, file)->attempts, ElementsAre(std::nullopt, std::nullopt));
+  const auto has_state = [](RecordedResult::State state) { return testing::Field(&RecordedResult::state, state); };
+  using enum RecordedResult::State;
+  EXPECT_THAT(read_payout_results(path, file)->rows, ElementsAre(has_state(absent), has_state(absent)));
   ASSERT_TRUE(write_payout_results(path, file));
   EXPECT_THAT(read_text_file(path).value(),
               AllOf(HasSubstr("\n2,\"'=a;'@b\",2,1.00,USD,'=1+1,unknown,,0,pl-"), HasSubstr(",'007,")));
 
   const auto edited_file = read_file("id,recipient,amount\nd,3,1\n=a;@b,2,1", 2, 200).value();
   const EarlierResults results = read_payout_results(path, edited_file).value();
-  EXPECT_THAT(results.attempts, ElementsAre(std::nullopt, 0));
+  EXPECT_THAT(results.rows, ElementsAre(has_state(absent), has_state(unknown)));
+  EXPECT_EQ(results.rows[1].attempt, 0);
   EXPECT_THAT(results.removed_rows, ElementsAre(testing::Field(&RemovedRow::key, "c")));
 
   sender = 5;

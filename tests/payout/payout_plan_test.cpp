@@ -30,6 +30,14 @@ class PayoutPlanTest : public testing::Test {
 
   void record_rows(const Rows& rows) const { ASSERT_TRUE(write_payout_results(options.results_file, read_rows(rows))); }
 
+  /// Writes results in the form of version 0.3.0. Row "a" is applied, and row "b" has the given fields.
+  void record_outcome(std::string_view outcome, int attempt = 0, std::string_view amount = "0.20") const {
+    std::ofstream(options.results_file) << fmt::format(
+        "line,id,recipient,amount,currency,reference,outcome,height,attempt,sender\n"
+        "2,a,2,0.10,USD,,applied,5,0,pl-0000000000-0001\n3,b,2,{},USD,,{},5,{},pl-0000000000-0001\n",
+        amount, outcome, attempt);
+  }
+
   void use_key(const std::string& key, const Operation& operation, Outcome outcome, uint16_t attempt = 0) {
     OutcomeProof proof;
     proof.records = {{.outcome = outcome}};
@@ -118,6 +126,43 @@ TEST_F(PayoutPlanTest, CorrectionReplacesOnlyTheRecordedAttempt) {
   EXPECT_EQ(plan_rows(two_rows), "a@1;b@0;");
   use_key("a", make_transfer(12), Outcome::insufficient_funds, 1);
   EXPECT_EQ(plan_rows(two_rows), "idempotency_conflict");
+}
+
+TEST_F(PayoutPlanTest, CancellationThatTheLedgerLacksStopsEveryRun) {
+  record_outcome("cancelled", 1);
+  options = {options.results_file, true, true, true, true};
+  EXPECT_EQ(plan_rows(two_rows), "outcome_lost");
+  use_key("b", make_transfer(20), Outcome::recipient_frozen);
+  EXPECT_EQ(plan_rows(two_rows), "outcome_lost");
+  use_key("b", CancelId{}, Outcome::cancelled, 1);
+  EXPECT_EQ(plan_rows(two_rows), "a@0;");
+}
+
+TEST_F(PayoutPlanTest, FailureThatTheLedgerLacksNeedsItsOption) {
+  for (const auto& [outcome, amount, is_retry] : {std::tuple("recipient_frozen", "0.20", true),
+                                                  {"recipient_frozen", "0.21", false},
+                                                  {"aborted", "0.20", false},
+                                                  {"conflict", "0.20", false}}) {
+    record_outcome(outcome, 0, amount);
+    options = {.results_file = options.results_file, .resumes = true, .cancels_removed_rows = true};
+    EXPECT_EQ(plan_rows(two_rows), "outcome_lost") << outcome;
+    options.retries_failed_rows = !is_retry;
+    options.corrects_failed_rows = is_retry;
+    EXPECT_EQ(plan_rows(two_rows), "outcome_lost") << outcome;
+    std::swap(options.retries_failed_rows, options.corrects_failed_rows);
+    EXPECT_EQ(plan_rows(two_rows), "a@0;b@0;") << outcome;
+  }
+}
+
+TEST_F(PayoutPlanTest, RecordedAttemptThatTheLedgerLacksIsSentAgain) {
+  for (const char* outcome : {"applied", "unknown"}) {
+    record_outcome(outcome, 1);
+    for (const Amount failed_amount : {20, 21}) {
+      use_key("b", make_transfer(failed_amount), Outcome::recipient_frozen);
+      EXPECT_EQ(plan_rows(two_rows), "a@0;b@1;") << outcome;
+    }
+    EXPECT_EQ(plan_rows({{"a", 10}, {"b", 21}}), "idempotency_conflict") << outcome;
+  }
 }
 
 TEST_F(PayoutPlanTest, RemovedRowMustBeCancelled) {

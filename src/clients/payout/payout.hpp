@@ -23,6 +23,8 @@ struct PayoutPlan {
   /// Of the rows that the run sends.
   uint32_t due_row_count = 0;
   Amount due_amount = 0;
+  /// For each row, whether the run sends it.
+  std::vector<bool> due_rows;
   /// The open ids that cancels_removed_rows cancels.
   std::vector<std::pair<PaymentId, std::string>> removed_keys;
 };
@@ -34,9 +36,13 @@ using PaymentLookup = std::function<Result<std::vector<PaymentResult>>(std::span
 PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration timeout);
 
 /// Looks up every row, sets its result, and compares the ledger with the results file. Sends and writes nothing. Rows
-/// that prevent the run go to `errors`.
+/// that prevent the run go to `errors`. The caller holds the ResultsLock, and `look_up` is no older than that.
 Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options,
                                RowErrors& errors);
+
+/// Makes `unknown` each outcome that a restore may have lost. A row that was unpaid and not sent keeps its outcome,
+/// which stops the next run from paying it.
+void discard_receipts(PayoutFile& file, const PayoutPlan& plan);
 
 /// Returns once all of plan.removed_keys are cancelled, and fails if one was paid meanwhile.
 Status cancel_removed_rows(const Payer& payer, const PayoutPlan& plan);

@@ -37,13 +37,7 @@ const Signature* find_signature(const PayoutApproval& approval, const PaymentAtt
 }
 
 Result<Approval> find_row_approval(const PayoutApproval& approval, const Transaction& transaction) {
-  if (approval.generation != transaction.generation) {
-    return make_error("approval_expired",
-                      "an approval is of generation {}, and the ledger has {}; approve the file again",
-                      approval.generation, transaction.generation);
-  }
-  if (approval.expiry_time_ms < get_unix_time_ms())
-    return make_error("approval_expired", "an approval has expired; approve the file again");
+  PROOFLEDGER_RETURN_IF_ERROR(check_approval_expiry(approval, transaction.generation));
   const Signature* signature = find_signature(approval, transaction.payment.value());
   if (signature == nullptr)
     return make_error("approval_mismatch", "an approval lacks attempt {} of the id", transaction.payment->attempt);
@@ -100,6 +94,16 @@ Status verify_payout_approval(const PayoutApproval& approval, const PayoutFile& 
       return make_error("approval_mismatch", "its signature of line {} is invalid", rows[indexes.front()].line_number);
   }
   return {};
+}
+
+Status check_approval_expiry(const PayoutApproval& approval, uint64_t generation) {
+  if (approval.generation != generation) {
+    return make_error("approval_expired",
+                      "an approval is of generation {}, and the ledger has {}; approve the file again",
+                      approval.generation, generation);
+  }
+  if (approval.expiry_time_ms >= get_unix_time_ms()) return {};
+  return make_error("approval_expired", "an approval has expired; approve the file again");
 }
 
 ApprovalSource make_payout_approver(std::vector<PayoutApproval> approvals) {

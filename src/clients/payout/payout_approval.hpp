@@ -35,8 +35,11 @@ Result<PayoutApproval> approve_payout(const PayoutFile& file, uint64_t generatio
 /// Fails with "approval_mismatch" unless `approval` is of `file`, and has a valid signature for each due row.
 Status verify_payout_approval(const PayoutApproval& approval, const PayoutFile& file);
 
-/// Returns the source for a Payer of the approved rows. It fails with "approval_expired" after an approval's expiry
-/// time or generation. A cancellation gets no approval.
+/// Fails with "approval_expired" after the approval's expiry time or generation.
+Status check_approval_expiry(const PayoutApproval& approval, uint64_t generation);
+
+/// Returns the source for a Payer of the approved rows. It repeats check_approval_expiry() for each. A cancellation
+/// gets no approval.
 ApprovalSource make_payout_approver(std::vector<PayoutApproval> approvals);
 
 std::string format_approval_file(const PayoutApproval& approval);

@@ -11,6 +11,8 @@
 namespace proofledger {
 namespace {
 
+using RecordedState = RecordedResult::State;
+
 constexpr Duration lookup_retry_delay = 50ms;
 
 /// A row whose id the ledger has used for another operation, or whose attempt was aborted.
@@ -22,9 +24,8 @@ struct ChangedRow {
 struct CheckedChunk {
   size_t index = 0;
   RowChunk rows;
-  /// By line number.
-  std::map<uint64_t, ChangedRow> changed_rows;
-  std::map<uint64_t, Error> row_errors;
+  std::map<PaymentId, ChangedRow> changed_rows;
+  std::vector<RowError> row_errors;
 };
 
 std::string describe_operation(const PaymentResult& result, const Currency& currency) {
@@ -43,22 +44,26 @@ class PayoutPlanner {
 
   Result<PayoutPlan> make_plan() && {
     PROOFLEDGER_RETURN_IF_ERROR(look_up_rows());
-    // A concurrent run writes its results before it sends, so they now have every row that the look-up found paid.
-    const Result<EarlierResults> earlier = read_payout_results(options_.results_file, file_);
+    Result<EarlierResults> earlier = read_payout_results(options_.results_file, file_);
     PROOFLEDGER_RETURN_IF_ERROR(earlier);
-    auto recorded_attempt = earlier->attempts.begin();
+    earlier_ = std::move(*earlier);
+    auto recorded = earlier_.rows.begin();
     file_.rows.update_rows([&](PayoutRow& row) {
       const RowStatus status = row.result.status;
-      plan_row(row, *recorded_attempt++);
+      plan_row(row, *recorded++);
+      plan_.due_rows.push_back(row.result.status == RowStatus::unknown);
       return row.result.status != status;
     });
     PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
-    PROOFLEDGER_RETURN_IF_ERROR(check_removed_rows(earlier->removed_rows));
+    PROOFLEDGER_RETURN_IF_ERROR(check_removed_rows(earlier_.removed_rows));
     if (unrecorded_count_ == 0 || options_.resumes) return std::move(plan_);
+    const std::string cause = earlier_.other_message_id.empty()
+                                  ? "lacks"
+                                  : fmt::format("has for another MsgId, {}", quote_field(earlier_.other_message_id));
     return make_error("resume_required",
-                      "{} rows, first {}, have an outcome that the --results file lacks. If this file continues the "
+                      "{} rows, first {}, have an outcome that the --results file {}. If this file continues the "
                       "payout that used these ids, give --resume; if its rows are new obligations, give them new ids",
-                      unrecorded_count_, first_unrecorded_row_);
+                      unrecorded_count_, first_unrecorded_row_, cause);
   }
 
  private:
@@ -94,37 +99,78 @@ class PayoutPlanner {
       has_used_id = true;
       PayoutRow& row = chunk.rows[index];
       if (const std::optional<Error>& error = (*results)[index].error) {
-        chunk.row_errors[row.line_number] = {error->code, fmt::format("id {:?}: {}", row.key, error->message)};
+        chunk.row_errors.push_back(
+            {row.line_number, {error->code, fmt::format("id {:?}: {}", row.key, error->message)}});
         continue;
       }
       const bool has_failed = (*results)[index].status == PaymentState::failed;
       const PaymentResult result = compare_operations(payments[index], std::move((*results)[index]));
       row.result = make_row_result(result);
       if (row.result.status == RowStatus::conflict || row.result.outcome == Outcome::aborted)
-        chunk.changed_rows[row.line_number] = {has_failed, describe_operation(result, file_.options.currency)};
+        chunk.changed_rows[row.id] = {has_failed, describe_operation(result, file_.options.currency)};
     }
     if (!has_used_id) chunk.rows.clear();
     return chunk;
   }
 
-  void plan_row(PayoutRow& row, std::optional<uint16_t> recorded_attempt) {
+  void plan_row(PayoutRow& row, RecordedResult recorded) {
     const PayoutRowResult result = row.result;
-    if (result.status == RowStatus::unknown) return make_due(row, 0);
+    const bool is_closed =
+        result.is_paid() || (result.status == RowStatus::finalized && result.outcome == Outcome::cancelled);
+    if (recorded.state == RecordedState::cancelled && !is_closed)
+      return report_lost_outcome(row, "cancelled", "repeat `wallet cancel --idempotency-key`");
+    if (result.status == RowStatus::unknown) return plan_unused_row(row, recorded);
     plan_.previously_paid_row_count += result.is_paid() ? 1 : 0;
-    if (!recorded_attempt && unrecorded_count_++ == 0)
+    const bool is_absent = recorded.state == RecordedState::absent;
+    if ((is_absent || !earlier_.other_message_id.empty()) && unrecorded_count_++ == 0)
       first_unrecorded_row_ = fmt::format("id {:?} on line {}", row.key, row.line_number);
 
-    const auto change = changed_rows_.find(row.line_number);
-    if (change == changed_rows_.end()) {
-      const bool has_failed = !result.is_paid() && result.outcome != Outcome::cancelled;
+    const auto change = changed_rows_.find(row.id);
+    const bool is_changed = change != changed_rows_.end();
+    const bool has_failed = is_changed ? change->second.is_replaceable : !is_closed;
+    // An earlier run was told to make a further attempt, which is still in flight or which a restore has lost.
+    if (has_failed && recorded.attempt > result.attempt && recorded.state != RecordedState::unpaid)
+      return continue_attempt(row);
+    if (!is_changed) {
       if (has_failed && options_.retries_failed_rows) make_due(row, result.attempt + 1);
       return;
     }
     // A stale copy of the file must not undo a correction that its results file does not know.
-    const bool is_latest_attempt = recorded_attempt.value_or(result.attempt) >= result.attempt;
+    const bool is_latest_attempt = is_absent || recorded.attempt >= result.attempt;
     if (change->second.is_replaceable && options_.corrects_failed_rows && is_latest_attempt)
       return make_due(row, result.attempt + 1);
     if (result.status == RowStatus::conflict) report_conflict(row, change->second, is_latest_attempt);
+  }
+
+  /// A row that was reported as unpaid may have been paid by other means, so it needs the option that it needed before
+  /// a restore lost its outcome.
+  void plan_unused_row(PayoutRow& row, RecordedResult recorded) {
+    if (recorded.state != RecordedState::unpaid) return make_due(row, 0);
+    const RecordedPayment& payment = earlier_.payments.at(row.id);
+    const std::string& outcome_name = payment.outcome_name;
+    const bool is_retry = payment.matches_row(row) && outcome_name != get_outcome_name(Outcome::aborted) &&
+                          outcome_name != get_result_name({.status = RowStatus::conflict});
+    if (is_retry ? options_.retries_failed_rows : options_.corrects_failed_rows) return make_due(row, 0);
+    report_lost_outcome(row, outcome_name,
+                        fmt::format("{} pays it, and `wallet cancel --idempotency-key` keeps it unpaid",
+                                    is_retry ? "--retry-failed" : "--correct-failed"));
+  }
+
+  void continue_attempt(PayoutRow& row) {
+    if (earlier_.payments.at(row.id).matches_row(row) || options_.corrects_failed_rows)
+      return make_due(row, row.result.attempt + 1);
+    errors_.add_error(row.line_number,
+                      {"idempotency_conflict",
+                       fmt::format("id {:?} has a later attempt with another payment in the --results file; restore "
+                                   "that row, or give --correct-failed",
+                                   row.key)});
+  }
+
+  void report_lost_outcome(const PayoutRow& row, std::string_view outcome_name, std::string_view remedy) {
+    errors_.add_error(row.line_number,
+                      {"outcome_lost", fmt::format("id {:?} has the outcome {} in the --results file, but not in the "
+                                                   "ledger, as after a restore; {}",
+                                                   row.key, outcome_name, remedy)});
   }
 
   void make_due(PayoutRow& row, int attempt) {
@@ -181,8 +227,8 @@ class PayoutPlanner {
   const PayoutOptions& options_;
   RowErrors& errors_;
   PayoutPlan plan_;
-  /// By line number.
-  std::map<uint64_t, ChangedRow> changed_rows_;
+  EarlierResults earlier_;
+  std::map<PaymentId, ChangedRow> changed_rows_;
   uint32_t unrecorded_count_ = 0;
   std::string first_unrecorded_row_;
 };
@@ -205,6 +251,14 @@ PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration ti
 Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options,
                                RowErrors& errors) {
   return PayoutPlanner(look_up, file, options, errors).make_plan();
+}
+
+void discard_receipts(PayoutFile& file, const PayoutPlan& plan) {
+  auto is_due = plan.due_rows.begin();
+  file.rows.update_rows([&](PayoutRow& row) {
+    if (*is_due++ || row.result.is_paid()) row.result = {.attempt = row.result.attempt};
+    return true;
+  });
 }
 
 }  // namespace proofledger

@@ -1,7 +1,8 @@
 #pragma once
 
 // The results file reports each row's outcome. It also lists the ids that a run may have sent, so that a later run
-// notices an id that an edit has added to the paid ones or removed from the open ones. No payment depends on it.
+// notices an id that an edit has added to the paid ones or removed from the open ones, and a failure or cancellation
+// that a restore has lost. The ledger pays no id twice, with or without it.
 
 #include "payout/payout_file.hpp"
 
@@ -29,10 +30,33 @@ struct RemovedRow {
   PaymentId id;
 };
 
+struct RecordedResult {
+  /// `unpaid` is a failure, an abort or a conflict.
+  enum class State : uint8_t { absent, unknown, applied, cancelled, unpaid };
+
+  State state = State::absent;
+  uint16_t attempt = 0;
+};
+
+struct RecordedPayment {
+  std::string outcome_name;
+  /// As written; unset if a spreadsheet has made it unreadable.
+  std::optional<Transfer> transfer;
+
+  bool matches_row(const PayoutRow& row) const {
+    return transfer && transfer->recipient == row.recipient && transfer->amount == row.amount &&
+           transfer->reference == row.reference;
+  }
+};
+
 /// What an earlier run recorded.
 struct EarlierResults {
-  /// For each row of the payout file; unset if the results lack its id.
-  std::vector<std::optional<uint16_t>> attempts;
+  /// For each row of the payout file.
+  std::vector<RecordedResult> rows;
+  /// Of the results with the state `unpaid` or an attempt above 0.
+  std::map<PaymentId, RecordedPayment> payments;
+  /// The MsgId that the results answer, if the payout file is a pain.001 with another one.
+  std::string other_message_id;
   /// The results whose ids the payout file lacks.
   std::vector<RemovedRow> removed_rows;
 };
@@ -40,5 +64,8 @@ struct EarlierResults {
 /// A missing or empty file, a pipe and a device have no results. Any other content than the results of the same sender
 /// fails with "results_invalid".
 Result<EarlierResults> read_payout_results(const std::filesystem::path& path, const PayoutFile& file);
+
+/// Returns true if `results` have an id, an attempt or an outcome that writing the results of `file` would lose.
+bool has_later_results(const EarlierResults& results, const PayoutFile& file);
 
 }  // namespace proofledger

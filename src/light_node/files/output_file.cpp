@@ -26,17 +26,6 @@ Status write_stream(std::ostream&& stream, const fs::path& reported_path, const 
   return make_write_error(reported_path);
 }
 
-/// Also follows a link whose target does not exist yet.
-fs::path resolve_links(const fs::path& path) {
-  constexpr int link_count_max = 40;
-  fs::path target = fs::absolute(path);
-  std::error_code error;
-  for (int link_count = 0; link_count < link_count_max && fs::is_symlink(target, error); ++link_count) {
-    target = target.parent_path() / fs::read_symlink(target);
-  }
-  return target;
-}
-
 /// Writes and syncs a private file beside `target`. `publish` moves it there, or returns false and sets errno.
 Status write_atomically(const fs::path& target, const ContentWriter& write_content,
                         const std::function<bool(const char* temporary_path)>& publish) {
@@ -81,6 +70,16 @@ bool is_inherited_descriptor(const fs::path& path) {
 }
 
 }  // namespace
+
+fs::path resolve_links(const fs::path& path) {
+  constexpr int link_count_max = 40;
+  fs::path target = fs::absolute(path);
+  std::error_code error;
+  for (int link_count = 0; link_count < link_count_max && fs::is_symlink(target, error); ++link_count) {
+    target = target.parent_path() / fs::read_symlink(target);
+  }
+  return target;
+}
 
 Status check_output_access(const fs::path& path) {
   if (find_standard_stream(path) != nullptr) return {};

@@ -13,6 +13,9 @@ namespace proofledger {
 /// Its error cancels the write, and is returned unchanged.
 using ContentWriter = std::function<Status(std::ostream&)>;
 
+/// Returns the absolute path that `path` leads to. Also follows a link whose target does not exist yet.
+std::filesystem::path resolve_links(const std::filesystem::path& path);
+
 /// Fails unless write_output_file() may write `path`. Leaves the file system unchanged.
 Status check_output_access(const std::filesystem::path& path);
 

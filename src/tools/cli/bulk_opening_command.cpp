@@ -55,9 +55,11 @@ Result<CommandOutput> run_bulk_opening(const BulkOpeningOptions& options) {
   const Result<PayoutProfile> profile = options.format.load_profile();
   PROOFLEDGER_RETURN_IF_ERROR(profile);
   std::optional<KeySeed> key_seed;
-  if (!options.is_dry_run) {
-    if (options.results_file.empty()) return make_error(usage_error_code, "--results or --dry-run is required");
+  if (!options.is_dry_run && options.results_file.empty())
+    return make_error(usage_error_code, "--results or --dry-run is required");
+  if (!options.results_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.results_file, {options.file, options.format.profile_file}));
+  if (!options.is_dry_run || has_key_option(options.registrar)) {
     PROOFLEDGER_RETURN_IF_ERROR(load_wallet_key(options.registrar).map([&](const KeySeed& seed) { key_seed = seed; }));
   }
   const Result<WalletSession> session = open_wallet(options.registrar, key_seed, network_thread_count);

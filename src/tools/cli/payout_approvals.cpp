@@ -22,9 +22,13 @@ Status check_signer(const WalletSession& session, const PublicKey& key) {
 
 Result<PayoutApproval> load_approval(const std::filesystem::path& path, const WalletSession& session,
                                      const PayoutFile& file) {
+  const Result<SigningContext> context = session.client->get_signing_context();
+  PROOFLEDGER_RETURN_IF_ERROR(context);
   Result<PayoutApproval> approval = read_text_file(path).and_then(parse_approval_file);
   const Status status = approval.and_then([&](const PayoutApproval& parsed) {
-    return check_signer(session, parsed.public_key).and_then([&] { return verify_payout_approval(parsed, file); });
+    return check_signer(session, parsed.public_key)
+        .and_then([&] { return verify_payout_approval(parsed, file); })
+        .and_then([&] { return check_approval_expiry(parsed, context->generation); });
   });
   if (status) return approval;
   return make_error(status.error().code, "--approval {}: {}", path.string(), status.error().message);
@@ -73,12 +77,16 @@ Status write_approval(const ApprovalOptions& options, const WalletSession& sessi
 }
 
 Result<ApprovalSource> load_approvals(const ApprovalOptions& options, const WalletSession& session,
-                                      const KeySeed& key_seed, const PayoutFile& file, const PayoutPlan& plan) {
+                                      const std::optional<KeySeed>& key_seed, const PayoutFile& file,
+                                      const PayoutPlan& plan) {
   const SignerState* signers = find_signers(session.state.account.controls);
-  if (plan.due_row_count == 0 || (signers == nullptr && options.input_files.empty())) return ApprovalSource();
-  const PublicKey own_key = SigningKey(key_seed).get_public_key();
+  if (plan.due_row_count == 0 || ((signers == nullptr || !key_seed) && options.input_files.empty()))
+    return ApprovalSource();
   std::set<PublicKey> keys;
-  if (check_signer(session, own_key)) keys.insert(own_key);
+  if (key_seed) {
+    if (const PublicKey own_key = SigningKey(*key_seed).get_public_key(); check_signer(session, own_key))
+      keys.insert(own_key);
+  }
   if (keys.empty() && options.input_files.empty())
     return check_hot_key_limit(session, *signers, plan.due_amount).map([] { return ApprovalSource(); });
   std::vector<PayoutApproval> approvals;
@@ -88,7 +96,7 @@ Result<ApprovalSource> load_approvals(const ApprovalOptions& options, const Wall
     if (keys.insert(approval->public_key).second) approvals.push_back(std::move(*approval));
   }
   const uint32_t threshold = session.state.account.controls->signers.value().policy.threshold;
-  if (keys.size() >= threshold) return make_payout_approver(std::move(approvals));
+  if (keys.size() + (key_seed ? 0 : 1) >= threshold) return make_payout_approver(std::move(approvals));
   return make_error(
       "signature_missing",
       "wallet {} needs {} signers, and the key and the --approval files are of {}; see \"payout approve\"",

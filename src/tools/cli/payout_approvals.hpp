@@ -24,8 +24,10 @@ void add_approval_output_options(CLI::App& command, ApprovalOptions& options);
 /// Approves the due rows, writes options.output_file, and adds what was approved to `summary`.
 Status write_approval(const ApprovalOptions& options, const WalletSession& session, const KeySeed& key_seed,
                       const PayoutFile& file, const PayoutPlan& plan, boost::json::object& summary);
-/// Reads options.input_files. Fails unless they and `key_seed` suffice for all due rows.
+/// Reads options.input_files. Fails unless they and `key_seed` suffice for all due rows. A dry run may have no key,
+/// which then counts as that of one more signer.
 Result<ApprovalSource> load_approvals(const ApprovalOptions& options, const WalletSession& session,
-                                      const KeySeed& key_seed, const PayoutFile& file, const PayoutPlan& plan);
+                                      const std::optional<KeySeed>& key_seed, const PayoutFile& file,
+                                      const PayoutPlan& plan);
 
 }  // namespace proofledger

@@ -14,6 +14,7 @@
 #include "payout/payout.hpp"
 #include "payout/payout_results.hpp"
 #include "payout/recipient_check.hpp"
+#include "payout/results_lock.hpp"
 #include "payout/row_numbering.hpp"
 #include "payout/spreadsheet_amount.hpp"
 #include "payout/status_report.hpp"
@@ -141,11 +142,7 @@ Status pay_rows(const Payer& payer, PayoutFile& file, const PayoutPlan& plan) {
     progress_bar.show_count(file.options.row_count - plan.due_row_count + finished_count);
   });
   // A restore of the cluster may have lost the block of any receipt.
-  if (!status && status.error().code == "chain_mismatch")
-    file.rows.update_rows([](PayoutRow& row) {
-      row.result = {.attempt = row.result.attempt};
-      return true;
-    });
+  if (!status && status.error().code == "chain_mismatch") discard_receipts(file, plan);
   if (!status) status.error().message += "; repeat the command to continue, which pays no row twice";
   return status;
 }
@@ -166,49 +163,77 @@ PayoutTotals add_totals(const WalletSession& session, const PayoutFile& file, co
   return totals;
 }
 
-Status run_payout(const PayoutCommandOptions& command_options, const WalletSession& session, PayerOptions payer_options,
-                  PayoutFile& file, RowErrors& errors, boost::json::object& summary) {
-  const PayoutOptions& options = command_options.payout;
+void add_dry_run_totals(const WalletSession& session, const PayoutFile& file, const PayoutPlan& plan,
+                        boost::json::object& summary) {
+  add_totals(session, file, plan, summary);
+  boost::json::object& outcomes = summary["outcomes"].as_object();
+  if (outcomes.erase("unknown") != 0) outcomes["unpaid"] = plan.due_row_count;
+  summary["balance"] = session.format_amount(session.state.account.balance);
+  summary["has_sufficient_funds"] = plan.due_amount <= session.state.account.get_available_balance();
+}
+
+/// If the run is killed, the results must list the rows that it may have sent, and no earlier report may reject them.
+Status write_initial_results(const PayoutCommandOptions& options, const PayoutFile& file) {
+  if (is_replaceable_file(options.payout.results_file))
+    PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.payout.results_file, file));
+  const std::filesystem::path& report_file = options.status_report_file;
+  if (!std::filesystem::exists(report_file) || !is_replaceable_file(report_file)) return {};
+  return write_requested_report(options, file);
+}
+
+/// Returns false, and writes nothing, if a concurrent run has written later results.
+Result<bool> write_final_results(const PayoutCommandOptions& options, const PayoutFile& file, ResultsLock& lock) {
+  const std::filesystem::path& path = options.payout.results_file;
+  PROOFLEDGER_RETURN_IF_ERROR(lock.acquire_lock());
+  if (lock.is_file_changed()) {
+    const Result<EarlierResults> results = read_payout_results(path, file);
+    PROOFLEDGER_RETURN_IF_ERROR(results);
+    if (has_later_results(*results, file)) return false;
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(path, file));
+  return write_requested_report(options, file).map([] { return true; });
+}
+
+/// Releases `lock` while it sends, so that a paused run does not block the one that replaces it.
+Status execute_plan(const PayoutCommandOptions& options, const WalletSession& session, const Payer& payer,
+                    PayoutFile& file, const PayoutPlan& plan, ResultsLock& lock, boost::json::object& summary) {
+  PROOFLEDGER_RETURN_IF_ERROR(cancel_removed_rows(payer, plan));
+  if (plan.due_row_count != 0) PROOFLEDGER_RETURN_IF_ERROR(write_initial_results(options, file));
+  lock.release_lock();
+  const Status status = pay_rows(payer, file, plan);
+  const Result<bool> is_written = write_final_results(options, file, lock);
+  if (status && is_written && !*is_written) {
+    return make_error("results_changed",
+                      "another run has written later results to {}, which this run has kept; repeat the command with "
+                      "the latest payout file for the current outcomes",
+                      options.payout.results_file.string());
+  }
+  const PayoutTotals totals = add_totals(session, file, plan, summary);
+  if (!is_written)
+    return make_error(is_written.error().code, "{}; repeat the command to write it, which pays no row twice",
+                      is_written.error().message);
+  return status.and_then([&] { return check_failures(file, totals); });
+}
+
+/// A dry run and a real one share every step before execute_plan().
+Status run_payout(const PayoutCommandOptions& options, const WalletSession& session, PayerOptions payer_options,
+                  PayoutFile& file, ResultsLock& lock, RowErrors& errors, boost::json::object& summary) {
   const Payer reader(*session.client, session.wallet.get_id());
   const Result<PayoutPlan> plan = plan_payout(
-      make_current_lookup(reader, session.state.height, session.wallet.get_timeout()), file, options, errors);
+      make_current_lookup(reader, session.state.height, session.wallet.get_timeout()), file, options.payout, errors);
   PROOFLEDGER_RETURN_IF_ERROR(plan);
-  if (command_options.is_dry_run) {
-    add_totals(session, file, *plan, summary);
-    boost::json::object& outcomes = summary["outcomes"].as_object();
-    if (outcomes.erase("unknown") != 0) outcomes["unpaid"] = plan->due_row_count;
-    summary["balance"] = session.format_amount(session.state.account.balance);
-    summary["has_sufficient_funds"] = plan->due_amount <= session.state.account.get_available_balance();
-    return check_funds(session, plan->due_amount).and_then([&] {
-      return check_execution_date(command_options, file, *plan);
-    });
-  }
-  const ApprovalOptions& approval = command_options.approval;
-  const KeySeed& key_seed = payer_options.key_seed.value();
-  if (approval.output_file) return write_approval(approval, session, key_seed, file, *plan, summary);
-  PROOFLEDGER_RETURN_IF_ERROR(check_execution_date(command_options, file, *plan));
+  if (options.approval.output_file)
+    return write_approval(options.approval, session, payer_options.key_seed.value(), file, *plan, summary);
+  if (options.is_dry_run) add_dry_run_totals(session, file, *plan, summary);
+  PROOFLEDGER_RETURN_IF_ERROR(check_execution_date(options, file, *plan));
   PROOFLEDGER_RETURN_IF_ERROR(check_funds(session, plan->due_amount));
-  PROOFLEDGER_RETURN_IF_ERROR(load_approvals(approval, session, key_seed, file, *plan).map([&](ApprovalSource source) {
-    payer_options.approval_source = std::move(source);
-  }));
+  Result<ApprovalSource> approval_source =
+      load_approvals(options.approval, session, payer_options.key_seed, file, *plan);
+  PROOFLEDGER_RETURN_IF_ERROR(approval_source);
+  if (options.is_dry_run) return {};
+  payer_options.approval_source = std::move(*approval_source);
   const Payer payer(*session.client, session.wallet.get_id(), std::move(payer_options));
-  PROOFLEDGER_RETURN_IF_ERROR(cancel_removed_rows(payer, *plan));
-  if (plan->due_row_count != 0 && is_replaceable_file(options.results_file))
-    PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.results_file, file));
-  // If this run is killed, an earlier report must not still reject the rows that it retries.
-  if (const std::filesystem::path& report_file = command_options.status_report_file;
-      plan->due_row_count != 0 && std::filesystem::exists(report_file) && is_replaceable_file(report_file)) {
-    PROOFLEDGER_RETURN_IF_ERROR(write_requested_report(command_options, file));
-  }
-  const Status status = pay_rows(payer, file, *plan);
-  const PayoutTotals totals = add_totals(session, file, *plan, summary);
-  if (const Status written = write_payout_results(options.results_file, file).and_then([&] {
-        return write_requested_report(command_options, file);
-      });
-      !written)
-    return make_error(written.error().code, "{}; repeat the command to write it, which pays no row twice",
-                      written.error().message);
-  return status.and_then([&] { return check_failures(file, totals); });
+  return execute_plan(options, session, payer, file, *plan, lock, summary);
 }
 
 Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
@@ -226,16 +251,19 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
       return make_error(usage_error_code, "--status-report and --results both name {}", report_file.string());
   }
   PayerOptions payer_options;
-  if (!options.is_dry_run) {
+  if (!options.is_dry_run || has_key_option(options.wallet)) {
     const Result<KeySeed> key_seed = load_wallet_key(options.wallet);
     PROOFLEDGER_RETURN_IF_ERROR(key_seed);
     payer_options.key_seed = *key_seed;
   }
   Result<WalletSession> session = open_wallet(options.wallet, payer_options.key_seed, network_thread_count);
   PROOFLEDGER_RETURN_IF_ERROR(session);
+  // The proof follows the lock, so the look-ups have every outcome of the results file, unless a restore has lost it.
+  ResultsLock lock(payout.results_file, session->wallet.get_timeout());
+  PROOFLEDGER_RETURN_IF_ERROR(lock.acquire_lock());
   PROOFLEDGER_RETURN_IF_ERROR(
       session->wallet.prove_current_account().map([&](const FinalAccount& state) { session->state = state; }));
-  if (!options.is_dry_run) PROOFLEDGER_RETURN_IF_ERROR(session->wallet.check_key(session->state.account));
+  PROOFLEDGER_RETURN_IF_ERROR(session->wallet.check_key(session->state.account));
   PROOFLEDGER_RETURN_IF_ERROR(check_mode(*session));
 
   RowErrors errors(options.input.file);
@@ -245,7 +273,7 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   boost::json::object summary{{"row_count", file->options.row_count},
                               {"total_amount", session->format_amount(file->options.total_amount)},
                               {"currency", get_currency_code(session->state.currency)}};
-  const Status status = run_payout(options, *session, payer_options, *file, errors, summary);
+  const Status status = run_payout(options, *session, payer_options, *file, lock, errors, summary);
   return status ? CommandOutput{.json = std::move(summary)}
                 : report_invalid_rows(std::move(summary), status.error(), errors);
 }
@@ -340,7 +368,7 @@ void add_payout_command(CommandLine& command_line) {
         });
       });
   add_file_options(command, *options);
-  command.add_flag("--dry-run", options->is_dry_run, "Check the file, its ids and the funds; send and write nothing");
+  command.add_flag("--dry-run", options->is_dry_run, "Make every check; send and write nothing");
   add_run_options(command, options->payout);
   command
       .add_option("--status-report", options->status_report_file, "Also write the outcomes of a pain.001 as pain.002")

@@ -3,6 +3,7 @@
 // The options that describe payout files.
 
 #include "cli/command.hpp"
+#include "cli/wallet_session.hpp"
 #include "payout/payout_profile.hpp"
 
 namespace proofledger {
@@ -23,5 +24,10 @@ void add_column_options(CLI::App& command, ProfileOptions& options,
 void add_row_id_options(CLI::App& command, PayoutProfile& profile);
 /// Adds those two, --plain-ids and --decimal-separator.
 void add_format_options(CLI::App& command, PayoutProfile& profile);
+
+/// A dry run needs no key, and checks one that is given.
+inline bool has_key_option(const WalletOptions& options) {
+  return !options.key_file.empty() || !options.connection.wallet_seed_file.empty();
+}
 
 }  // namespace proofledger
