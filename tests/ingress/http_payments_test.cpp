@@ -190,6 +190,23 @@ TEST_F(HttpPaymentsTest, LaterAttemptOfAnEndedKeyReportsTheLastAttemptAndIsNotTo
   EXPECT_TRUE(lane.empty());
 }
 
+TEST_F(HttpPaymentsTest, OutdatedLaterAttemptOfAPaidKeyGetsTheReceipt) {
+  commit_block({make_payment("paid"), make_payment("failed", 0, amount_max)});
+  const auto post_outdated = [&](std::string_view key, bool is_expired) {
+    Transaction transaction = make_payment(key, 1);
+    (is_expired ? transaction.expiry_height : transaction.generation) = 1;
+    post(sign_format_2(transaction));
+  };
+  for (const bool is_expired : {true, false}) {
+    post_outdated("paid", is_expired);
+    expect_receipt(take_body(200), make_payment("paid"));
+  }
+  for (const char* key : {"failed", "unused"}) {
+    post_outdated(key, /*is_expired=*/true);
+    expect_problem(take_body(422), "expired", false);
+  }
+}
+
 TEST_F(HttpPaymentsTest, FailureIsNotReportedWithoutACurrentState) {
   commit_block({make_payment("a", 0, amount_max)});
   holds_confirmations = true;

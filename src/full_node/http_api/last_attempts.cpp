@@ -5,8 +5,16 @@
 namespace proofledger {
 namespace {
 
-bool needs_lookup(const RowResult& row) {
-  if (row.refusal) return row.refusal->reason == RefusalReason::attempt_not_open;
+/// Returns true if an earlier attempt may have ended the id. A used attempt gets its receipt instead of a refusal.
+bool may_hide_earlier_attempt(const Transaction& transaction, RefusalReason reason) {
+  using enum RefusalReason;
+  if (reason == attempt_not_open) return true;
+  return transaction.payment && transaction.payment->attempt > 0 &&
+         (reason == expired || reason == wrong_generation || reason == wrong_key || reason == not_authorized);
+}
+
+bool needs_lookup(const Transaction& transaction, const RowResult& row) {
+  if (row.refusal) return may_hide_earlier_attempt(transaction, row.refusal->reason);
   if (!row.payment) return false;
   return row.payment->state == AttemptState::failed ||
          (row.status.transaction && find_imported_id(*row.status.transaction, row.payment->id) != nullptr);
@@ -31,8 +39,8 @@ LastAttemptLookup::LastAttemptLookup(std::span<const Transaction> submitted, Bat
   std::vector<PaymentRequest> requests;
   std::set<AccountId> account_ids;
   for (size_t index = 0; index < submitted.size(); ++index) {
-    if (!needs_lookup(result_.rows[index])) continue;
     const Transaction& transaction = submitted[index];
+    if (!needs_lookup(transaction, result_.rows[index])) continue;
     if (account_ids.size() == lookup_account_count_max && !account_ids.contains(transaction.sender)) {
       result_.rows[index] = make_refused_row(get_transaction_key(transaction), RefusalReason::overloaded);
       continue;

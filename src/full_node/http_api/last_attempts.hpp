@@ -1,7 +1,7 @@
 #pragma once
 
-// A failed attempt does not show that its id is unpaid, an import does not show what was paid, and attempt_not_open
-// does not show whether the id has ended. The response to a submission describes such a row by a look-up of its id.
+// A failed attempt does not show that its id is unpaid, an import does not show what was paid, and the refusal of
+// a later attempt does not show whether the id has ended. A submission's response describes such a row by a look-up.
 
 #include "http_api/payment_lookup.hpp"
 
