@@ -9,8 +9,9 @@ import socketserver
 import threading
 import time
 
-from harness import ClusterTestCase
+from harness import ClusterTestCase, run_command
 from payout_case import pay_cents
+from test_webhooks import Receiver
 
 LINK_BYTES_PER_SECOND = 250_000
 
@@ -56,6 +57,19 @@ class ClientReadTest(ClusterTestCase):
         statement = cluster.run_command("wallet", "statement", wallet=2, csv=self.get_path("statement.csv"),
                                         endpoints=endpoints)
         self.assertEqual(statement["entry_count"], 10_000)
+
+    def test_webhook_delivers_a_backlog_over_a_slow_link(self):
+        cluster = self.workspace.start_cluster()
+        pay_cents(cluster, 1, 2, 1100)
+        producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
+        endpoints = ",".join(self.start_slow_proxy(producer["address"], 40_000) for producer in producers)
+        receiver = Receiver()
+        self.addCleanup(receiver.stop)
+        run_command("webhook", "create-secret", self.get_path("secret"))
+        output = cluster.run_command("webhook", "deliver", wallet=2, url=receiver.url, from_height=1, attempts=3,
+                                     secret_file=self.get_path("secret"), state_directory=self.get_path("state"),
+                                     until_current=True, endpoints=endpoints)
+        self.assertEqual(output["event_count"], 1100)
 
     def test_export_downloads_each_block_once_over_a_slow_link(self):
         cluster = self.workspace.start_cluster()

@@ -15,7 +15,8 @@ from payout_case import PayoutTestCase, kill_command, make_rows
 
 
 class Receiver(http.server.ThreadingHTTPServer):
-    """Answers with `statuses` in turn, and then with 204. The status None closes the connection instead."""
+    """Answers with `statuses` in turn, and then with 204. The status None closes the connection instead, and the
+    body of the status 202 never ends."""
 
     def __init__(self, statuses=(), tls_context=None):
         super().__init__(("127.0.0.1", 0), RequestHandler)
@@ -47,7 +48,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
             self.close_connection = True
             return
         self.send_response(status)
-        self.send_header("content-length", "0")
+        self.send_header("content-length", "1" if status == 202 else "0")
         self.send_header("location", "/moved")
         if status == 429:
             self.send_header("retry-after", "2")
@@ -118,6 +119,23 @@ class WebhookTest(PayoutTestCase):
         self.assertEqual(len({(request["path"], request["headers"]["webhook-id"], request["body"])
                               for request in receiver.requests}), 1)
         self.assertGreaterEqual(receiver.requests[-1]["time"] - receiver.requests[-2]["time"], 2)
+
+    def test_status_counts_although_the_body_of_its_response_times_out(self):
+        self.cluster.transfer(1, self.sender, "1.00")
+        receiver = self.start_receiver([202])
+        output = self.run_delivery(receiver, request_timeout=5)
+        self.assertEqual((output["event_count"], len(receiver.requests)), (1, 1))
+
+    def test_restart_needs_no_block_below_its_cursor(self):
+        self.cluster.transfer(1, self.sender, "1.00")
+        receiver = self.start_receiver()
+        self.run_delivery(receiver)
+        self.cluster.run_command("cluster", "add", "validator")
+        self.cluster.transfer(1, 2, "1.00")
+        self.run_delivery(receiver)
+        checkpoint = self.cluster.run_command("audit")["checkpoint"]
+        self.cluster.transfer(1, self.sender, "2.00")
+        self.assertEqual(self.run_delivery(receiver, checkpoint=checkpoint)["event_count"], 1)
 
     def test_kills_and_a_paused_producer_lose_and_reorder_nothing(self):
         rows = make_rows(5000)

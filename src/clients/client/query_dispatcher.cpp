@@ -15,6 +15,11 @@ constexpr uint64_t download_sample_size_min = 8192;
 /// Bounds the delay that a producer can cause by sending useless data.
 constexpr Duration download_duration_max = 30min;
 
+template <typename... Types>
+bool is_one_of(const Query& query) {
+  return (std::holds_alternative<Types>(query) || ...);
+}
+
 Status expect_subject(bool is_expected, std::string_view subject) {
   if (is_expected) return {};
   return make_error("answer_invalid", "the answer does not match the requested {}", subject);
@@ -356,14 +361,15 @@ void QueryDispatcher::record_received_size(uint64_t total_size) {
   const bool is_link_saturated = sample_size >= sample_size_max_ / 4;
   const TimePoint now = scheduler_.get_time();
   for (auto& [request_id, pending] : queries_) {
-    if (!std::holds_alternative<BlockQuery>(pending.query) && !std::holds_alternative<HeadersQuery>(pending.query))
-      continue;
+    const bool is_download = is_one_of<BlockQuery, HeadersQuery>(pending.query);
+    if (!is_download && !is_one_of<OutcomesQuery, StatementQuery, HeaderRangeQuery>(pending.query)) continue;
     // An answer in transit delays that of the status poll on the same connection.
     if (now - pending.start_time > download_duration_max ||
         std::ranges::none_of(pending.asked_producers, [&](uint32_t index) { return pool_.has_pending_poll(index); }))
       continue;
     pending.download_duration = now - pending.start_time;
-    if (is_link_saturated) pending.next_attempt_time = now + settings_.attempt_timeout;
+    // A client that also pays receives other data, so a page of history must still move to the next producer.
+    if (is_download && is_link_saturated) pending.next_attempt_time = now + settings_.attempt_timeout;
   }
 }
 

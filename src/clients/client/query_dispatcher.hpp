@@ -38,8 +38,8 @@ class QueryDispatcher {
   void fail_queries(const Error& error);
   /// Retries and expires queries.
   void handle_tick();
-  /// Restarts the timeouts of the block and header queries whose answers may be in transit. Call it at every
-  /// download_sample_interval with the bytes received from all producers so far, including incomplete messages.
+  /// Restarts the timeouts of the queries for blocks, headers and history whose answers may be in transit. Call it at
+  /// every download_sample_interval with the bytes received from all producers so far, including incomplete messages.
   void record_received_size(uint64_t total_size);
 
  private:

@@ -77,13 +77,11 @@ class WalletStream : public OutcomeStream {
   }
 
   /// Adds at least the first of `entries`.
-  Status add_receipts(std::span<const StatementEntry> entries, Page& page) const {
-    Result<OutcomesAnswer> answer =
-        get_client().fetch_outcomes({.first_position = entries.front().entry.position,
-                                     .last_height = entries.back().entry.position.height,
-                                     .account_id = wallet_.get_id(),
-                                     .entry_count_max = static_cast<uint32_t>(entries.size()),
-                                     .includes_receipts = true});
+  Status add_receipts(std::span<const StatementEntry> entries, Page& page) {
+    Result<OutcomesAnswer> answer = fetch_receipts({.first_position = entries.front().entry.position,
+                                                    .last_height = entries.back().entry.position.height,
+                                                    .account_id = wallet_.get_id(),
+                                                    .entry_count_max = static_cast<uint32_t>(entries.size())});
     PROOFLEDGER_RETURN_IF_ERROR(answer);
     std::vector<SubmissionResult> receipts = list_receipts(*answer);
     if (receipts.empty()) return make_gap_error(entries.front().entry.position);
@@ -128,10 +126,8 @@ class LedgerStream : public OutcomeStream {
   Result<Page> fetch_page(const OutcomePosition& start, Height last_height) override {
     // Pages without outcomes move only position_.
     const OutcomePosition first_position = std::max(start, position_);
-    Result<OutcomesAnswer> answer = get_client().fetch_outcomes({.first_position = first_position,
-                                                                 .last_height = last_height,
-                                                                 .entry_count_max = page_size,
-                                                                 .includes_receipts = true});
+    Result<OutcomesAnswer> answer =
+        fetch_receipts({.first_position = first_position, .last_height = last_height, .entry_count_max = page_size});
     PROOFLEDGER_RETURN_IF_ERROR(answer);
     next_position_ = first_position;
     Page page;
@@ -232,6 +228,26 @@ Result<std::vector<StreamedOutcome>> OutcomeStream::read_page() {
     round_end_.reset();
   }
   return std::move(page->outcomes);
+}
+
+// A query that outlasts attempt_timeout goes to further producers, whose answers would share a slow link.
+Result<OutcomesAnswer> OutcomeStream::fetch_receipts(OutcomesQuery query) {
+  query.includes_receipts = true;
+  query.entry_count_max = std::min(query.entry_count_max, receipt_count_max_);
+  const auto start_time = std::chrono::steady_clock::now();
+  Result<OutcomesAnswer> answer = client_.fetch_outcomes(query);
+  const auto duration = std::chrono::steady_clock::now() - start_time;
+  const Duration attempt_timeout = client_.get_settings().attempt_timeout;
+  if (duration > attempt_timeout) {
+    receipt_count_max_ = std::max(receipt_count_max_ / 2, initial_receipt_count);
+  } else if (answer) {
+    size_t count = 0;
+    for (const BlockReceipts& block : answer->receipts) count += block.transactions.size();
+    const size_t growth_factor = duration < attempt_timeout / 4 ? 4 : 2;
+    receipt_count_max_ =
+        static_cast<uint32_t>(std::clamp<size_t>(growth_factor * count, receipt_count_max_, page_size));
+  }
+  return answer;
 }
 
 Status OutcomeStream::load_currencies(std::span<const StreamedOutcome> outcomes) {

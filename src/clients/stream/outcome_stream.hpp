@@ -55,6 +55,8 @@ class OutcomeStream {
   explicit OutcomeStream(Client& client) : client_(client) {}
 
   Client& get_client() const { return client_; }
+  /// Lowers query.entry_count_max to what the link has recently carried within one attempt.
+  Result<OutcomesAnswer> fetch_receipts(OutcomesQuery query);
   /// Returns the current header, which ends the round.
   virtual Result<BlockHeader> start_round() = 0;
   /// `start` is that of the round for its first page. A call after an error must read the same page again.
@@ -63,6 +65,8 @@ class OutcomeStream {
   virtual void accept_page() = 0;
 
  private:
+  static constexpr uint32_t initial_receipt_count = 32;
+
   Status load_currencies(std::span<const StreamedOutcome> outcomes);
 
   Client& client_;
@@ -70,6 +74,7 @@ class OutcomeStream {
   Registry registry_;
   std::optional<BlockHeader> round_end_;
   bool is_current_ = false;
+  uint32_t receipt_count_max_ = initial_receipt_count;
 };
 
 }  // namespace proofledger

@@ -100,7 +100,9 @@ class Delivery {
     PROOFLEDGER_RETURN_IF_ERROR(stored);
     const Result<std::optional<OutcomeCursor>> sent = sent_file_.load_cursor();
     PROOFLEDGER_RETURN_IF_ERROR(sent);
-    if (const std::optional<OutcomeCursor>& cursor = *sent) {
+    // The block of a later cursor descends from that of `sent`, which may be pruned or precede the checkpoint by now.
+    if (const std::optional<OutcomeCursor>& cursor = *sent;
+        cursor && (!*stored || cursor->position > (*stored)->position)) {
       PROOFLEDGER_RETURN_IF_ERROR(
           retry_read([&] { return OutcomeStream::open(client_, options_.account_id, cursor); }));
       sent_position_ = cursor->position;

@@ -78,12 +78,13 @@ std::optional<DeliveryFailure> WebhookEndpoint::post_message(std::string_view me
   set_option(handle, CURLOPT_HTTPHEADER, headers.get());
   set_option(handle, CURLOPT_POSTFIELDS, body.c_str());
   set_option(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
-  if (const CURLcode result = curl_easy_perform(handle); result != CURLE_OK)
-    return DeliveryFailure{curl_easy_strerror(result)};
+  const CURLcode result = curl_easy_perform(handle);
   long status = 0;
   curl_off_t retry_after_seconds = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   curl_easy_getinfo(handle, CURLINFO_RETRY_AFTER, &retry_after_seconds);
+  // A final status counts whatever happens to the body of its response.
+  if (status < 200) return DeliveryFailure{curl_easy_strerror(result)};
   if (status / 100 == 2) return std::nullopt;
   return DeliveryFailure{fmt::format("HTTP status {}", status),
                          std::clamp<curl_off_t>(retry_after_seconds, 0, retry_after_seconds_max) * 1s, status == 410};
