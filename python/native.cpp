@@ -1,9 +1,8 @@
-// The module proofledger._native. Every call that waits releases the interpreter's lock. Outcomes cross as JSON, and
+// The module proofledger._native. Every call that waits for the network runs as a Task. Outcomes cross as JSON, and
 // proofledger/_native.pyi has the signatures.
 
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
-#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
 
@@ -16,6 +15,7 @@
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "stream/outcome_json.hpp"
+#include "task.hpp"
 #include "wallet/reference.hpp"
 #include "wallet/wallet.hpp"
 
@@ -23,8 +23,6 @@ namespace proofledger {
 namespace {
 
 namespace py = pybind11;
-
-using ClientPtr = std::shared_ptr<Client>;
 
 constexpr unsigned network_thread_count = 1;
 
@@ -54,25 +52,6 @@ void translate_exception(std::exception_ptr pointer) {
   }
 }
 
-/// Like py::gil_scoped_release, whose destructor aborts the process if a daemon thread returns while the interpreter
-/// exits: CPython then ends that thread by unwinding its stack. This blocks the thread until the process has ended.
-class InterpreterUnlock {
- public:
-  InterpreterUnlock() = default;
-  InterpreterUnlock(const InterpreterUnlock&) = delete;
-  InterpreterUnlock& operator=(const InterpreterUnlock&) = delete;
-  ~InterpreterUnlock() {
-    try {
-      PyEval_RestoreThread(state_);
-    } catch (...) {
-      for (;;) ::pause();
-    }
-  }
-
- private:
-  PyThreadState* state_ = PyEval_SaveThread();
-};
-
 std::optional<PinnedCheckpoint> parse_checkpoint(const std::optional<std::string>& text) {
   return text ? std::optional(take_value(parse_pinned_checkpoint(*text))) : std::nullopt;
 }
@@ -90,7 +69,7 @@ ClientPtr create_client(const std::string& genesis_file, const std::vector<std::
   settings.checkpoint = parse_checkpoint(checkpoint);
   settings.submission_timeout = timeout_ms ? *timeout_ms * 1ms : choose_receipt_timeout(chain->genesis.proof_profile);
   settings.query_timeout = std::min(settings.query_timeout, settings.submission_timeout);
-  return take_value(Client::create(chain, options));
+  return share_client(take_value(Client::create(chain, options)));
 }
 
 /// What the outcomes of one call and epoch share.
@@ -146,9 +125,9 @@ OutcomeHandle verify_receipt_text(const std::string& text, const std::string& ge
 
 /// The key, the recipient, the amount and the reference.
 using PaymentFields = std::tuple<std::string, std::string, std::string, std::string>;
-/// The status, the attempt, is_repeat, the outcome, and the code and message of the error.
+/// The status, the attempt, is_repeat, the outcome, and the code, message and is_transient of the error.
 using ResultFields = std::tuple<std::string, uint16_t, bool, std::optional<OutcomeHandle>,
-                                std::optional<std::pair<std::string, std::string>>>;
+                                std::optional<std::tuple<std::string, std::string, bool>>>;
 
 /// Thread-safe.
 class WalletHandle {
@@ -166,6 +145,7 @@ class WalletHandle {
     registry_ = take_value(client_->prove_registry()).proof.registry;
   }
 
+  const ClientPtr& get_client() const { return client_; }
   std::string get_currency() const { return {currency_.code.data(), currency_.code.size()}; }
 
   /// Returns the balance, the available balance and the height.
@@ -218,7 +198,8 @@ class WalletHandle {
   static ResultFields convert_result(PaymentResult result, OutcomeFactory& factory) {
     ResultFields fields{get_payment_status_name(result.status), result.attempt, result.is_repeat, {}, {}};
     if (result.receipt.proof) std::get<3>(fields) = factory.make_outcome(std::move(result.receipt));
-    if (result.error) std::get<4>(fields).emplace(result.error->code.get_name(), result.error->message);
+    if (const std::optional<Error>& error = result.error)
+      std::get<4>(fields).emplace(error->code.get_name(), error->message, is_transient_error(*error));
     return fields;
   }
 
@@ -250,10 +231,14 @@ struct PreparedPayments {
   std::vector<KeyedPayment> payments;
 };
 
-class StreamHandle {
+/// Each outcome with its cursor, the cursor after them, and whether the page ends a round.
+using StreamPage = std::tuple<std::vector<std::pair<OutcomeHandle, std::string>>, std::string, bool>;
+
+/// Not thread-safe.
+class PageReader {
  public:
-  StreamHandle(ClientPtr client, std::optional<AccountId> account_id, const std::optional<std::string>& cursor,
-               std::optional<Height> first_height)
+  PageReader(ClientPtr client, std::optional<AccountId> account_id, const std::optional<std::string>& cursor,
+             std::optional<Height> first_height)
       : client_(std::move(client)) {
     std::optional<OutcomeCursor> start;
     if (first_height) start = {.position = {std::max<Height>(*first_height, 1), 0}};
@@ -261,37 +246,65 @@ class StreamHandle {
     stream_ = take_value(OutcomeStream::open(*client_, account_id, start));
   }
 
-  /// Returns each outcome with its cursor.
-  std::vector<std::pair<OutcomeHandle, std::string>> read_page() {
-    const std::scoped_lock lock(mutex_);
-    std::vector<StreamedOutcome> page = take_value(stream_->read_page());
+  const ClientPtr& get_client() const { return client_; }
+  std::string format_cursor() const { return format_outcome_cursor(stream_->get_cursor()); }
+
+  Result<StreamPage> read_page() {
+    if (stream_->is_current()) std::this_thread::sleep_for(OutcomeStream::poll_interval);
+    Result<std::vector<StreamedOutcome>> page = stream_->read_page();
+    PROOFLEDGER_RETURN_IF_ERROR(page);
     OutcomeFactory factory(client_->get_epochs(), stream_->get_registry());
     std::vector<std::pair<OutcomeHandle, std::string>> outcomes;
-    outcomes.reserve(page.size());
-    for (StreamedOutcome& outcome : page)
+    outcomes.reserve(page->size());
+    for (StreamedOutcome& outcome : *page)
       outcomes.emplace_back(factory.make_outcome(std::move(outcome.receipt), outcome.effect),
                             format_outcome_cursor(outcome.cursor));
-    return outcomes;
-  }
-
-  /// Returns the cursor after the last page, and whether that page ended a round.
-  std::pair<std::string, bool> get_progress() {
-    const std::scoped_lock lock(mutex_);
-    return {format_outcome_cursor(stream_->get_cursor()), stream_->is_current()};
+    return StreamPage{std::move(outcomes), format_cursor(), stream_->is_current()};
   }
 
  private:
   ClientPtr client_;
-  std::mutex mutex_;
   std::unique_ptr<OutcomeStream> stream_;
 };
+
+/// Keeps each page until the caller asks for the next, so an interrupted call loses none. The interpreter's lock guards
+/// the members.
+class StreamHandle {
+ public:
+  explicit StreamHandle(std::shared_ptr<PageReader> reader)
+      : reader_(std::move(reader)), start_cursor_(reader_->format_cursor()) {}
+
+  std::string get_start_cursor() const { return start_cursor_; }
+
+  /// `number` counts from 1, and exceeds that of the last call only after that page was returned. A lower number gets
+  /// the current page too.
+  StreamPage read_page(uint64_t number) {
+    if (number > page_number_ || (task_.value().is_done() && !task_.value().wait_for_result())) {
+      task_.emplace(reader_->get_client(), [reader = reader_] { return reader->read_page(); });
+      page_number_ = std::max(page_number_, number);
+    }
+    // Another thread may replace task_ during the wait.
+    const PageTask task = task_.value();
+    return take_value(task.wait_for_result());
+  }
+
+ private:
+  using PageTask = Task<Result<StreamPage>>;
+
+  std::shared_ptr<PageReader> reader_;
+  std::string start_cursor_;
+  uint64_t page_number_ = 0;
+  std::optional<PageTask> task_;
+};
+
+using WalletPtr = std::shared_ptr<WalletHandle>;
+using PaymentsTask = Task<std::vector<ResultFields>>;
 
 void define_module(py::module_& module) {
   using OptionalText = const std::optional<std::string>&;
   const py::call_guard<InterpreterUnlock> unlocked;
   py::register_local_exception_translator(translate_exception);
   module.attr("VERSION") = PROOFLEDGER_VERSION;
-  module.attr("POLL_INTERVAL_SECONDS") = std::chrono::duration<double>(OutcomeStream::poll_interval).count();
   module.def("format_address", format_address);
   module.def("parse_address", [](const std::string& text) { return take_value(parse_address(text)); });
   module.def("verify_receipt", verify_receipt_text, unlocked);
@@ -301,40 +314,45 @@ void define_module(py::module_& module) {
   py::class_<OutcomeHandle>(module, "Outcome")
       .def("format_json", &OutcomeHandle::format_json)
       .def("format_receipt", &OutcomeHandle::format_receipt, unlocked);
-  // A constructor registers its object, which needs the lock.
-  module.def(
-      "open_wallet",
-      [](ClientPtr client, AccountId account_id, OptionalText key_file, OptionalText seed_file) {
-        return std::make_unique<WalletHandle>(std::move(client), account_id, key_file, seed_file);
-      },
-      unlocked);
-  py::class_<WalletHandle>(module, "Wallet")
+  py::class_<PaymentsTask>(module, "PaymentsTask").def("wait_for_result", &PaymentsTask::wait_for_result);
+  module.def("open_wallet",
+             [](const ClientPtr& client, AccountId account_id, OptionalText key_file, OptionalText seed_file) {
+               return run_task(client, [=, client = client] {
+                 return std::make_shared<WalletHandle>(client, account_id, key_file, seed_file);
+               });
+             });
+  py::class_<WalletHandle, WalletPtr>(module, "Wallet")
       .def("get_currency", &WalletHandle::get_currency)
-      .def("prove_balance", &WalletHandle::prove_balance, unlocked)
+      .def("prove_balance",
+           [](const WalletPtr& wallet) {
+             return run_task(wallet->get_client(), [wallet = wallet] { return wallet->prove_balance(); });
+           })
       .def(
           "prepare_payments",
           [](const WalletHandle& wallet, const std::vector<PaymentFields>& fields, bool retries_failed) {
             return PreparedPayments{wallet.prepare_payments(fields, retries_failed)};
           },
           unlocked)
-      .def(
-          "send_payments",
-          [](const WalletHandle& wallet, const PreparedPayments& prepared) {
-            return wallet.send_payments(prepared.payments);
-          },
-          unlocked)
-      .def("look_up_key", &WalletHandle::look_up_key, unlocked)
+      .def("start_payments",
+           [](const WalletPtr& wallet, const PreparedPayments& prepared) {
+             return PaymentsTask(wallet->get_client(), [wallet = wallet, payments = prepared.payments] {
+               return wallet->send_payments(payments);
+             });
+           })
+      .def("look_up_key",
+           [](const WalletPtr& wallet, const std::string& key) {
+             return run_task(wallet->get_client(), [wallet = wallet, key] { return wallet->look_up_key(key); });
+           })
       .def("derive_id", &WalletHandle::derive_id);
-  module.def(
-      "open_stream",
-      [](ClientPtr client, std::optional<AccountId> account_id, OptionalText cursor,
-         std::optional<Height> first_height) {
-        return std::make_unique<StreamHandle>(std::move(client), account_id, cursor, first_height);
-      },
-      unlocked);
+  module.def("open_stream", [](const ClientPtr& client, std::optional<AccountId> account_id, OptionalText cursor,
+                               std::optional<Height> first_height) {
+    return StreamHandle(run_task(client, [=, client = client] {
+      return std::make_shared<PageReader>(client, account_id, cursor, first_height);
+    }));
+  });
   py::class_<StreamHandle>(module, "Stream")
-      .def("read_page", &StreamHandle::read_page, unlocked)
-      .def("get_progress", &StreamHandle::get_progress, unlocked);
+      .def("get_start_cursor", &StreamHandle::get_start_cursor)
+      .def("read_page", &StreamHandle::read_page);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 import os
 import time
-from collections import deque
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from . import _native
 from .errors import LedgerError
@@ -13,34 +13,62 @@ RETRY_DELAY_SECONDS = 1.0
 TIMEOUT_SECONDS_MAX = 86_400
 
 
+class StreamPosition(NamedTuple):
+    page_number: int
+    # Each with its cursor.
+    outcomes: list[tuple[_native.Outcome, str]]
+    next_index: int
+    cursor: str
+    end_cursor: str
+    ends_round: bool
+
+
 class OutcomeStream(Iterator[Outcome]):
-    """From Client.stream_outcomes(). After an exception, the next call continues where the stream was."""
+    """From Client.stream_outcomes(). After an exception, the next call continues where the stream was.
+
+    Threads may share it, and each outcome goes to one of them.
+    """
 
     def __init__(self, handle: _native.Stream, follows: bool) -> None:
         self._handle = handle
         self._follows = follows
-        self._page: deque[tuple[_native.Outcome, str]] = deque()
-        # Resumes after the outcomes that were returned, also if there were none.
-        self.cursor = handle.get_progress()[0]
+        cursor = handle.get_start_cursor()
+        self._position = StreamPosition(0, [], 0, cursor, cursor, False)
+
+    @property
+    def cursor(self) -> str:
+        """Resumes after the outcomes that were returned, also if there were none."""
+        position = self._position
+        return position.cursor if position.next_index < len(position.outcomes) else position.end_cursor
 
     def __next__(self) -> Outcome:
-        while not self._page:
-            self.cursor, is_current = self._handle.get_progress()
-            if is_current and not self._follows:
-                raise StopIteration
-            if is_current:
-                time.sleep(_native.POLL_INTERVAL_SECONDS)
-            self._read_page()
-        handle, self.cursor = self._page.popleft()
-        return make_outcome(handle, self.cursor)
+        while True:
+            position = self._position
+            outcome, next_position = self._read_after(position)
+            # No call lies between this comparison and the return, so CPython runs neither a signal handler nor
+            # another thread there.
+            if self._position is position:
+                self._position = next_position
+                if outcome is not None:
+                    return outcome
 
-    def _read_page(self) -> None:
+    def _read_after(self, position: StreamPosition) -> tuple[Outcome | None, StreamPosition]:
+        """Changes nothing that a repeat with the same `position` would notice."""
+        page_number, outcomes, index, _, end_cursor, ends_round = position
+        if index < len(outcomes):
+            handle, cursor = outcomes[index]
+            return (make_outcome(handle, cursor),
+                    StreamPosition(page_number, outcomes, index + 1, cursor, end_cursor, ends_round))
+        if ends_round and not self._follows:
+            raise StopIteration
         try:
-            self._page.extend(self._handle.read_page())
+            outcomes, next_end_cursor, ends_round = self._handle.read_page(page_number + 1)
         except LedgerError as error:
             if not (self._follows and error.is_transient):
                 raise
             time.sleep(RETRY_DELAY_SECONDS)
+            return None, position
+        return None, StreamPosition(page_number + 1, outcomes, 0, end_cursor, next_end_cursor, ends_round)
 
 
 class Client:

@@ -1,8 +1,8 @@
 from __future__ import annotations
 
 import itertools
+from collections import deque
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Literal, NamedTuple
@@ -29,7 +29,7 @@ class PaymentResult:
     # Only "applied" means paid. After "unknown", the payment may still execute: repeat it with the same key.
     status: Literal["unknown", "unused", "applied", "failed", "cancelled", "conflict"]
     attempt: int
-    # The outcome is that of an earlier call.
+    # The outcome is that of another call, or of an earlier payment of the list.
     is_repeat: bool
     _handle: _native.Outcome | None = field(repr=False)
     # The cause of "unknown".
@@ -79,14 +79,14 @@ class Wallet:
         chunks = []
         while chunk := list(itertools.islice(fields, CHUNK_PAYMENT_COUNT)):
             chunks.append(self._handle.prepare_payments(chunk, retry_failed))
-        if len(chunks) == 1:
-            return [make_result(result) for result in self._handle.send_payments(chunks[0])]
-        executor = ThreadPoolExecutor(CONCURRENT_CHUNK_COUNT)
-        try:
-            return [make_result(result) for results in executor.map(self._handle.send_payments, chunks)
-                    for result in results]
-        finally:
-            executor.shutdown(cancel_futures=True)
+        unsent = iter(chunks)
+        tasks = deque(map(self._handle.start_payments, itertools.islice(unsent, CONCURRENT_CHUNK_COUNT)))
+        results: list[PaymentResult] = []
+        while tasks:
+            chunk_results = tasks.popleft().wait_for_result()
+            tasks.extend(map(self._handle.start_payments, itertools.islice(unsent, 1)))
+            results.extend(map(make_result, chunk_results))
+        return results
 
     def look_up_payment(self, key: str) -> PaymentResult:
         """Returns the proven state of a key. One that is "unused" may be in flight."""

@@ -3,6 +3,7 @@
 import importlib
 import itertools
 import os
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -79,6 +80,7 @@ class PythonPackageTest(PayoutTestCase):
             result = wallet.send_payment("a-1", 2, "1")
         self.assertEqual((result.status, result.outcome), ("unknown", None))
         self.assertIsInstance(result.error, self.package.LedgerError)
+        self.assertTrue(result.error.is_transient, result.error)
         wallet = self.load_wallet()
         self.assertEqual(wallet.send_payment("a-1", 2, "1").status, "applied")
         with self.freeze_wallet(3):
@@ -113,6 +115,89 @@ class PythonPackageTest(PayoutTestCase):
         self.assert_raises_code("cursor_invalid", self.client.stream_outcomes, cursor="1-0")
         self.assert_raises_code("chain_mismatch", self.client.stream_outcomes, cursor="999999.1.0." + 64 * "0")
 
+    def pay_for_outcome_ids(self, count):
+        results = self.load_wallet().send_payments([(row.key, row.recipient, "1", "") for row in make_rows(count)])
+        return [result.outcome.id for result in results]
+
+    def run_program(self, program):
+        return subprocess.run([self.get_path("environment/bin/python"), "-c", program, self.cluster.genesis_file,
+                               self.cluster.directory / "wallet-seed.key", str(self.sender)],
+                              check=True, timeout=TIMEOUT_SECONDS, stdout=subprocess.PIPE, text=True).stdout
+
+    def test_stream_skips_nothing_if_a_signal_handler_raises_inside_it(self):
+        expected_ids = self.pay_for_outcome_ids(3000)
+        stream = self.client.stream_outcomes(self.sender, follow=False)
+        package_path = str(self.package_directory)
+        ids, cursors = [], []
+
+        def raise_inside_the_package(_, frame):
+            if frame.f_code.co_filename.startswith(package_path) and frame.f_code.co_name != "cursor":
+                raise TimeoutError
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, raise_inside_the_package))
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+        while True:
+            try:
+                for outcome in stream:
+                    ids.append(outcome.id)
+                break
+            except TimeoutError:
+                cursors.append((stream.cursor, len(ids)))
+                # The interval grows, so the stream progresses on a machine of any speed.
+                signal.setitimer(signal.ITIMER_REAL, 0.001 * len(cursors), 0.001 * len(cursors))
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        self.assertCountEqual(ids, expected_ids)
+        for cursor, count in cursors[0], cursors[-1]:
+            resumed = self.client.stream_outcomes(self.sender, cursor=cursor, follow=False)
+            self.assertEqual([outcome.id for outcome in resumed], ids[count:])
+
+    def test_threads_that_share_a_stream_get_each_outcome_once(self):
+        expected_ids = self.pay_for_outcome_ids(5000)
+        stream = self.client.stream_outcomes(self.sender, follow=False)
+        with ThreadPoolExecutor(4) as executor:
+            shares = executor.map(lambda _: [outcome.id for outcome in stream], range(4))
+        self.assertCountEqual(itertools.chain(*shares), expected_ids)
+
+    def test_signal_ends_a_call_and_the_program_during_an_outage(self):
+        program = """if True:
+            import proofledger, signal, sys
+            client = proofledger.Client(sys.argv[1], timeout_seconds=86400)
+            wallet = client.load_wallet(int(sys.argv[3]), wallet_seed_file=sys.argv[2])
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            for count in 1, 5000:
+                payments = [(f"key-{index}", 2, "1", "") for index in range(count)]
+                try:
+                    signal.alarm(1)
+                    wallet.send_payments(payments)
+                except KeyboardInterrupt:
+                    print("interrupted")"""
+        with pause_finality(self.cluster):
+            self.assertEqual(self.run_program(program).split(), 2 * ["interrupted"])
+        results = self.load_wallet().send_payments([(f"key-{index}", 2, "1", "") for index in range(5000)])
+        self.assertEqual({result.status for result in results}, {"applied"})
+        self.assert_paid_exactly(5000 * [Row("", 2, 100)])
+
+    def test_forked_process_pays_with_its_own_client_and_is_refused_the_inherited_one(self):
+        program = """if True:
+            import os, proofledger, signal, sys
+            def connect():
+                client = proofledger.Client(sys.argv[1])
+                return client.load_wallet(int(sys.argv[3]), wallet_seed_file=sys.argv[2]), client.stream_outcomes()
+            wallet, stream = connect()
+            if os.fork() == 0:
+                signal.alarm(%d)
+                for call in wallet.prove_balance, stream.__next__, lambda: wallet.send_payment("a", 2, "1"):
+                    try:
+                        call()
+                    except RuntimeError:
+                        print("refused")
+                wallet, stream = connect()
+                print(wallet.send_payment("child", 2, "1").status)
+                sys.exit()
+            print(os.wait()[1], wallet.send_payment("parent", 2, "1").status)""" % TIMEOUT_SECONDS
+        self.assertEqual(self.run_program(program).split(), [*3 * ["refused"], "applied", "0", "applied"])
+
     def test_program_exits_while_daemon_threads_wait(self):
         program = """if True:
             import proofledger, sys, threading, time
@@ -124,8 +209,7 @@ class PythonPackageTest(PayoutTestCase):
                 threading.Thread(target=read_for_ever, daemon=True).start()
             time.sleep(0.2)"""
         for _ in range(3):
-            subprocess.run([self.get_path("environment/bin/python"), "-c", program, self.cluster.genesis_file],
-                           check=True, timeout=TIMEOUT_SECONDS)
+            self.run_program(program)
 
     def test_stubs_match_the_module_and_reject_a_float(self):
         native = importlib.import_module("proofledger._native")
