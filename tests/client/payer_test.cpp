@@ -3,7 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/json.hpp>
+#include <fstream>
 #include <future>
+#include <set>
 #include <source_location>
 
 #include "client/development_keys.hpp"
@@ -69,6 +72,57 @@ TEST_F(PayerTest, RepeatReturnsTheOriginalReceipt) {
   EXPECT_EQ(repeat.receipt.transaction, original.receipt.transaction);
   EXPECT_TRUE(verify_receipt(client->get_chain(), repeat.receipt.extract_receipt()));
   EXPECT_EQ(get_paid_amount(), 5);
+}
+
+// A fixed expiry makes the signed fields of all calls equal, as a clock behind the chain's does.
+TEST_F(PayerTest, CallsWithEqualSignedFieldsRecognizeOnlyTheirOwnTransaction) {
+  const Payer fixed_payer(*client, 0, {.key_seed = get_seed(0), .expiry_time_ms = get_unix_time_ms() + 3'600'000});
+  EXPECT_FALSE(fixed_payer.send_payment(make_transfer("paid", 5)).is_repeat);
+  EXPECT_TRUE(fixed_payer.send_payment(make_transfer("paid", 5)).is_repeat);
+  EXPECT_EQ(fixed_payer.send_payment(make_transfer("failed", excessive_amount)).attempt, 0);
+  EXPECT_EQ(fixed_payer.send_payment(make_retry(make_transfer("failed", excessive_amount))).attempt, 1);
+}
+
+TEST_F(PayerTest, OnlyOneOfEqualRowsIsNew) {
+  const std::vector<PaymentResult> results = payer.send_payments(std::vector(3, make_transfer("key", 5)));
+  EXPECT_EQ(std::ranges::count(results, applied, &PaymentResult::status), 3);
+  EXPECT_EQ(std::ranges::count(results, false, &PaymentResult::is_repeat), 1);
+  for (const PaymentResult& result :
+       payer.send_payments(std::vector(2, make_retry(make_transfer("b", excessive_amount)))))
+    EXPECT_EQ(std::pair(result.status, result.attempt), std::pair(failed, uint16_t{0}));
+}
+
+TEST_F(PayerTest, DefaultReferenceMatchesInEitherCaseOfAUuid) {
+  const std::array<std::string, 2> uuids{"0b9f6f0e-7c1d-4a52-9a3e-5d6c7b8a9f0d",
+                                         "0B9F6F0E-7C1D-4A52-9A3E-5D6C7B8A9F0D"};
+  for (size_t index = 0; index < uuids.size(); ++index) {
+    const std::string prefix = fmt::format("Order{}-", index);
+    expect_result(make_transfer(prefix + uuids[index], 5, derive_key_reference(prefix + uuids[index])), applied, 0);
+    expect_result(make_transfer(prefix + uuids[1 - index], 5), applied, 0);
+  }
+  // Without a UUID, the other case is another key.
+  expect_result(make_transfer(std::string(36, 'a'), 5, derive_key_reference(std::string(36, 'A'))), applied, 0);
+  expect_result(make_transfer(std::string(36, 'a'), 5), conflict, 0);
+}
+
+TEST_F(PayerTest, FirstPaymentsOfSeveralThreadsWaitForTheirQueriesTogether) {
+  constexpr size_t thread_count = 3;
+  const auto request_ids = std::make_shared<std::set<uint64_t>>();
+  // No account is proven until every thread has asked for it.
+  set_behavior([&](ProducerBehavior& behavior) {
+    behavior.modify_response = [request_ids](ClientResponse& response) {
+      auto* query = std::get_if<QueryResponse>(&response);
+      if (query == nullptr || !std::holds_alternative<AccountProofAnswer>(query->answer)) return;
+      request_ids->insert(query->request_id);
+      if (request_ids->size() < thread_count) query->answer = QueryError{"not_ready", "", true};
+    };
+  });
+  const std::unique_ptr<Client> default_client = producer.create_client();
+  const Payer shared_payer(*default_client, 0, {get_seed(0)});
+  std::array<std::future<PaymentResult>, thread_count> futures;
+  for (auto& future : futures)
+    future = std::async(std::launch::async, [&] { return shared_payer.send_payment(make_transfer("key", 5)); });
+  for (auto& future : futures) EXPECT_EQ(future.get().status, applied);
 }
 
 TEST_F(PayerTest, OtherFieldsAreAConflict) {
@@ -223,6 +277,29 @@ TEST_F(PayerTest, DoesNotAcceptAnIdProofFromBeforeItsReceipt) {
 class ImportedKeyTest : public PayerTest {
  protected:
   ImportedKeyTest() : PayerTest(AccountMode::legacy) {}
+
+  OriginalTransaction send_original(AccountId sender, Nonce nonce, const Operation& operation) {
+    Transaction original{sender, nonce, UINT64_MAX, operation};
+    sign_transaction(original, client->get_chain().chain_id, SigningKey(get_seed(sender)));
+    EXPECT_EQ(client->submit_and_wait(original).value().get_record().outcome, Outcome::applied);
+    return {sender, nonce};
+  }
+  void import_ids(AccountId account_id, const std::vector<ImportedId>& ids) {
+    const Payer importer(*client, account_id, {get_seed(account_id)});
+    for (const KeyedPayment& step : {KeyedPayment{.id = begin_import_id, .operation = BeginImport()},
+                                     KeyedPayment{.id = replace_payment_number({}, 2), .operation = ImportIds{ids}},
+                                     KeyedPayment{.id = enable_ids_id, .operation = EnableIds()}})
+      ASSERT_EQ(importer.send_payment(step).status, applied);
+  }
+  /// Wallet 0 sends it, and wallet 2 cosigns with `cosigner_key`.
+  KeyedPayment make_deal(const std::string& key, const std::string& cosigner_key, Amount amount = 1) const {
+    const Cosignature cosignature{.account_id = 2,
+                                  .payment = PaymentAttempt{make_payment(cosigner_key, CancelId(), 2).id}};
+    return make_payment(key,
+                        AtomicTransfer{{{0, 1, amount, test_currency}, {2, 1, 1, test_currency}}, {}, {cosignature}});
+  }
+
+  Payer deal_payer{*client, 0, {get_seed(0), {{2, get_seed(2)}}}};
 };
 
 TEST_F(ImportedKeyTest, HasTheReceiptOfItsOriginal) {
@@ -243,6 +320,80 @@ TEST_F(ImportedKeyTest, HasTheReceiptOfItsOriginal) {
   expect_result(make_retry(make_transfer("failed", 5)), cancelled, 0);
   EXPECT_EQ(get_paid_amount(), 5);
 }
+
+TEST_F(ImportedKeyTest, OriginalThatTheWalletDidNotSignIsNoPayment) {
+  const KeyedPayment payment = make_transfer("key", 5);
+  import_ids(0, {{payment.id, send_original(2, 0, Transfer{1, 5})}});
+  EXPECT_EQ(payer.send_payment(payment).error.value_or(Error()).code.get_name(), "idempotency_conflict");
+  EXPECT_FALSE(payer.look_up_payment(payment.id));
+}
+
+TEST_F(ImportedKeyTest, CosignersKeyIsCheckedOrRefused) {
+  import_ids(0, {{make_transfer("unrelated", 5).id}});
+  const auto send_for_error = [&](const KeyedPayment& payment) {
+    return deal_payer.send_payment(payment).error.value_or(Error()).code.get_name();
+  };
+  EXPECT_EQ(send_for_error(make_deal("new", "new")), "import_required");
+  const OriginalTransaction original = send_original(2, 0, Transfer{3, 5, derive_key_reference("old")});
+  import_ids(2, {{get_unmatched_marker_id()}, {derive_reference_id(derive_key_reference("old")), original}});
+  for (const auto& [key, error_code] : {std::pair("old", "possible_duplicate"), std::pair("new", "")}) {
+    KeyedPayment deal = make_deal("deal", key);
+    EXPECT_EQ(send_for_error(deal), "possible_duplicate");
+    deal.cosigner_keys[2] = key;
+    EXPECT_EQ(send_for_error(deal), error_code);
+  }
+  EXPECT_EQ(deal_payer.send_payment(make_deal("deal", "old")).status, applied);
+  EXPECT_EQ(get_paid_amount(), 2);
+}
+
+/// The parameter is the role in the decisions that the SDK's tests read too.
+class UnmatchedKeyTest : public ImportedKeyTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(UnmatchedKeyTest, FollowsTheSharedDecisions) {
+  const bool is_sender = GetParam() == std::string_view("sender");
+  const AccountId account_id = is_sender ? 0 : 2;
+  const auto make_request = [&](const std::string& key) {
+    return is_sender ? make_transfer(key, 1) : make_deal(key, key);
+  };
+  std::ifstream file(UNMATCHED_KEY_DECISIONS_PATH);
+  const boost::json::value decisions = boost::json::parse(file);
+  std::vector<ImportedId> ids{{get_unmatched_marker_id()}};
+  std::map<std::string, boost::json::object> rows_by_key;
+  Nonce nonce = 0;
+  for (const boost::json::value& row : decisions.as_array()) {
+    if (row.at("role") != GetParam()) continue;
+    const std::string key = fmt::format("key-{}", rows_by_key.size());
+    rows_by_key[key] = row.as_object();
+    const ClientReference reference = derive_key_reference(key);
+    const boost::json::value& record = row.at("reference_record");
+    if (record == "cancelled") ids.push_back({derive_reference_id(reference)});
+    if (record == "equal" || record == "different") {
+      const Transfer transfer{1, record == "equal" ? 1U : 2U, reference};
+      ids.push_back({derive_reference_id(reference), send_original(account_id, nonce++, transfer)});
+    }
+    if (row.at("has_tagged_record").as_bool())
+      ids.push_back({derive_tagged_id(make_request(key).operation, derive_key_tag(key))});
+    if (row.at("is_id_used").as_bool()) ids.push_back({make_payment(key, CancelId(), account_id).id});
+  }
+  ASSERT_GE(rows_by_key.size(), 16);
+  std::ranges::sort(ids, {}, &ImportedId::id);
+  import_ids(account_id, ids);
+  if (!is_sender) import_ids(0, {{make_transfer("unrelated", 5).id}});
+
+  for (const auto& [key, row] : rows_by_key) {
+    set_behavior([](ProducerBehavior& behavior) {
+      behavior.received.clear();
+      behavior.find_refusal = [](const Transaction&) { return RefusalReason::invalid_fields; };
+    });
+    const PaymentResult result = deal_payer.send_payment(make_request(key));
+    std::string decision = result.status == conflict ? "idempotency_conflict" : "original";
+    if (result.error) decision = result.error->code.get_name();
+    set_behavior([&](ProducerBehavior& behavior) { decision = behavior.received.empty() ? decision : "send"; });
+    EXPECT_EQ(decision, row.at("expected").as_string().c_str()) << row;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, UnmatchedKeyTest, testing::Values("sender", "cosigner"));
 
 TEST(IdempotencyKey, HasTheTimeVersionAndVariantOfAUuid) {
   std::array<uint8_t, 16> bytes{};

@@ -38,6 +38,13 @@ TEST_F(PaymentTest, PaysEachOfManyEqualConcurrentPayments) {
   EXPECT_EQ(get_paid_amount(), 5 * results.size());
 }
 
+TEST_F(PaymentTest, OnlyTheSecondPaymentWithAGivenNonceIsARepeat) {
+  const Payment payment{.recipient = 1, .amount = 5, .nonce = 7};
+  EXPECT_FALSE(pay(payment).is_repeat);
+  EXPECT_TRUE(pay(payment).is_repeat);
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
 TEST_F(PaymentTest, PaysEachEqualPaymentAlthoughTheProducerReportsAnOldNonce) {
   producer.run_on_producer([](FakeLedger&, ProducerBehavior& behavior) {
     behavior.modify_response = [](ClientResponse& response) {

@@ -7,7 +7,7 @@ import subprocess
 
 from currency_case import CurrencyCase
 from deal_case import DealCase
-from harness import BIN_DIRECTORY, LEGACY_CLUSTER, run_command, wait_until
+from harness import BIN_DIRECTORY, LEGACY_CLUSTER, TIMEOUT_SECONDS, run_command, wait_until
 from known_failure import expect_known_failure
 
 
@@ -43,6 +43,12 @@ class RetryTest(CurrencyCase):
                 self.assert_error(original, "possible_duplicate", f"applied at height {retry['height']}")
                 next_nonce = self.run_command("wallet", "balance", wallet=sender)["next_nonce"]
                 self.assertEqual(int(next_nonce), int(retry["nonce"]) + 1)
+
+    def test_only_the_second_command_with_a_nonce_is_called_a_repeat(self):
+        for is_repeat in False, True:
+            command = self.cluster.start_command("transfer", "--from", 18, to=15, amount=1, nonce=77)
+            self.assertEqual("this is a repeat" in command.process.communicate(timeout=TIMEOUT_SECONDS)[1], is_repeat)
+            self.assertEqual(command.process.returncode, 0)
 
     def test_retry_may_omit_the_random_reference_of_an_earlier_version(self):
         reference = "8c1f5be2a07d93c4661b0e7fd2a9c358"

@@ -102,6 +102,7 @@ void describe("the import of a store that an earlier SDK wrote", { concurrency: 
       await cluster.runCommand(...transfer, idempotencyKey);
       const output = await readFailure(cluster.runCommand(...transfer, "paid-custom", "--reference", "paid"));
       assert.match(output, /possible_duplicate/);
+      assert.match(output, /"status": ?"rejected"/);
       await assertPaidTotal(wallet, 4n);
 
       await wallet.pay({ ...request, idempotencyKey: "other-obligation", reference: "paid" });

@@ -6,6 +6,8 @@
 #include "api/unmatched_payments.hpp"
 #include "client/operation_reference.hpp"
 #include "client/payment_lookup.hpp"
+#include "client/transient_error.hpp"
+#include "ledger/randomized_signing.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
@@ -16,16 +18,19 @@ constexpr Duration signature_validity = 10min;
 constexpr Duration repeat_delay = 50ms;
 
 /// Replaces the receipt of an import by that of the transaction which it names.
-Status fetch_original(Client& client, const PaymentId& id, PaymentResult& result) {
+Status fetch_original(Client& client, AccountId account_id, const PaymentId& id, PaymentResult& result) {
   const ImportedId* imported = find_imported_id(result.receipt.transaction, id);
   if (imported == nullptr || !imported->original) return {};
   const auto [sender, nonce] = *imported->original;
   const Result<LookupAnswer> answer = client.look_up_transaction({sender, nonce});
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   const std::optional<Receipt>& receipt = answer->receipt;
-  if (!receipt || get_attempt_state(receipt->proof.records.front().outcome, 0) != AttemptState::applied) {
-    return make_error("idempotency_conflict", "the key was imported as nonce {} of wallet {}, which paid nothing",
-                      nonce, sender);
+  if (!receipt || get_attempt_state(receipt->proof.records.front().outcome, 0) != AttemptState::applied ||
+      !is_signer(receipt->transaction, account_id)) {
+    return make_error(
+        "idempotency_conflict",
+        "the key was imported as nonce {} of wallet {}, which is no applied transaction that wallet {} signed", nonce,
+        sender, account_id);
   }
   result.receipt = {.status = SubmissionStatus::finalized,
                     .transaction = receipt->transaction,
@@ -88,8 +93,6 @@ class Payer::Run {
     size_t index = 0;
     /// The attempt to submit, or the one that was.
     uint16_t attempt = 0;
-    /// Of the last transaction that this run submitted.
-    Signature signature;
   };
 
   void start_steps() {
@@ -100,9 +103,65 @@ class Payer::Run {
       } else if (const auto result = unmatched->find(index); result != unmatched->end()) {
         results_[index] = compare_operations(payments_[index], result->second);
         results_[index].is_repeat = !result->second.error;
+      } else if (const Status status = check_cosigner_keys(payments_[index]); !status) {
+        refuse_payment(index, status.error());
       } else {
         (payments_[index].replaced_attempt ? unresolved_ : unsent_).push_back({.index = index});
       }
+    }
+  }
+
+  Status check_cosigner_keys(const KeyedPayment& payment) {
+    if (payment.key.empty() && payment.cosigner_keys.empty()) return {};
+    for (const Cosignature& cosignature : get_cosignatures(payment.operation)) {
+      if (!cosignature.payment) continue;
+      const Payer& cosigner =
+          cosigners_.try_emplace(cosignature.account_id, payer_.client_, cosignature.account_id).first->second;
+      if (cosigner_error_) return tl::unexpected(*cosigner_error_);
+      const Status status = check_cosigner_key(cosigner, cosignature.payment->id, payment);
+      // The cosigner's own service checks a wallet that the token cannot read, and the ledger refuses an absent one.
+      if (status || status.error().code == "forbidden" || status.error().code == "unknown_account") continue;
+      if (is_transient_error(status.error())) cosigner_error_ = status.error();
+      return status;
+    }
+    return {};
+  }
+
+  /// Fails if an unmatched payment of the cosigner's import may have used its key, which has `id`.
+  Status check_cosigner_key(const Payer& cosigner, const PaymentId& id, const KeyedPayment& payment) const {
+    const AccountId account_id = cosigner.account_id_;
+    const auto own_key = payment.cosigner_keys.find(account_id);
+    const Result<KeyedPayment> keyed =
+        make_keyed_payment(payer_.client_.get_chain().chain_id, account_id,
+                           own_key == payment.cosigner_keys.end() ? payment.key : own_key->second, payment.operation);
+    if (!keyed || keyed->id != id) {
+      // The cosigner of a finished transaction had its key checked when it signed.
+      if (signed_transaction_ != nullptr) return {};
+      const Result<bool> is_needed = cosigner.has_unmatched_payments();
+      PROOFLEDGER_RETURN_IF_ERROR(is_needed);
+      if (!*is_needed) return {};
+      return make_error("possible_duplicate",
+                        "the import of cosigner {} has unmatched payments, so cosigner_keys needs the key of its id",
+                        account_id);
+    }
+    const Result<std::map<size_t, PaymentResult>> unmatched = cosigner.find_unmatched_payments({&*keyed, 1});
+    PROOFLEDGER_RETURN_IF_ERROR(unmatched);
+    if (unmatched->empty()) return {};
+    return make_error("possible_duplicate",
+                      "an earlier version may have used the key of cosigner {}: its import has an unmatched payment "
+                      "with the reference or the tag of that key. This request had no effect",
+                      account_id);
+  }
+
+  /// A repeat keeps the result of a key that has ended.
+  void refuse_payment(size_t index, const Error& error) {
+    results_[index].error = error;
+    if (is_transient_error(error)) return;
+    Result<PaymentResult> last = payer_.look_up_payment(payments_[index].id);
+    if (!last) {
+      results_[index].error = last.error();
+    } else if (last->status == PaymentState::applied || last->status == PaymentState::cancelled) {
+      finish_step({.index = index}, std::move(*last));
     }
   }
 
@@ -116,7 +175,9 @@ class Payer::Run {
   }
 
   void finish_step(const Step& step, PaymentResult result) {
-    result.is_repeat = result.receipt.transaction.signature != step.signature;
+    const auto own = own_signatures_.find(result.receipt.transaction.signature);
+    // Equal rows share one transaction, which is new only for the first.
+    result.is_repeat = own == own_signatures_.end() || std::exchange(own->second, true);
     results_[step.index] = compare_operations(payments_[step.index], std::move(result));
   }
 
@@ -141,20 +202,20 @@ class Payer::Run {
       PROOFLEDGER_RETURN_IF_ERROR(
           sign_cosignatures(transactions.back(), chain_id, public_key, options.cosigner_key_seeds));
     }
-    sign_transactions(transactions, chain_id, std::vector(transactions.size(), *options.key_seed));
+    sign_transactions_randomized(transactions, chain_id, *options.key_seed);
     return transactions;
   }
 
   Status submit_attempts(const std::vector<Step>& steps) {
     const Result<std::vector<Transaction>> transactions = sign_attempts(steps);
     PROOFLEDGER_RETURN_IF_ERROR(transactions);
+    for (const Transaction& transaction : *transactions) own_signatures_.try_emplace(transaction.signature, false);
     Result<std::vector<SubmissionResult>> results = payer_.client_.submit_and_wait(*transactions);
     PROOFLEDGER_RETURN_IF_ERROR(results);
     PROOFLEDGER_RETURN_IF_ERROR(payer_.client_.check_chain());
     std::vector<Step> stale_steps;
     for (size_t offset = 0; offset < steps.size(); ++offset) {
-      Step step = steps[offset];
-      step.signature = (*transactions)[offset].signature;
+      const Step& step = steps[offset];
       SubmissionResult& result = (*results)[offset];
       if (result.proof) {
         handle_receipt(step, std::move(result));
@@ -197,7 +258,8 @@ class Payer::Run {
   void resolve_attempt(Step step, PaymentResult& last) {
     KeyedPayment payment = payments_[step.index];
     // A call makes at most one attempt of its own that fails.
-    if (step.attempt > 0 || last.receipt.transaction.signature == step.signature) payment.retries_failed = false;
+    if (step.attempt > 0 || own_signatures_.contains(last.receipt.transaction.signature))
+      payment.retries_failed = false;
     const Result<std::optional<uint16_t>> attempt =
         signed_transaction_ != nullptr ? std::nullopt : choose_next_attempt(payment, last);
     if (!attempt) return fail_steps({&step, 1}, attempt.error());
@@ -214,6 +276,12 @@ class Payer::Run {
   std::vector<Step> unresolved_;
   /// Set if a step of this round made no progress. It is the error of the remaining steps after the timeout.
   std::optional<Error> repeat_cause_;
+  /// Of every transaction that this run has submitted, and whether a result has it.
+  std::map<Signature, bool> own_signatures_;
+  /// For look-ups only.
+  std::map<AccountId, Payer> cosigners_;
+  /// A failed read of a cosigner, which the further payments do not wait for again.
+  std::optional<Error> cosigner_error_;
 };
 
 Payer::Payer(Client& client, AccountId account_id, PayerOptions options)
@@ -249,7 +317,8 @@ Result<std::vector<PaymentResult>> Payer::look_up_payments(std::span<const Payme
     append_payment_results(account_id_, query_ids, std::move(*answer), results);
   }
   for (size_t index = 0; index < ids.size(); ++index) {
-    if (results[index].is_imported) PROOFLEDGER_RETURN_IF_ERROR(fetch_original(client_, ids[index], results[index]));
+    if (results[index].is_imported)
+      PROOFLEDGER_RETURN_IF_ERROR(fetch_original(client_, account_id_, ids[index], results[index]));
   }
   PROOFLEDGER_RETURN_IF_ERROR(client_.check_chain());
   return results;
@@ -282,18 +351,21 @@ Result<PaymentResult> Payer::look_up_key(const KeyedPayment& payment) const {
 
 // The client accepts no proof below that of the account, so the look-ups include the whole import.
 Result<bool> Payer::has_unmatched_payments() const {
-  const std::scoped_lock lock(unmatched_mutex_);
-  if (has_unmatched_payments_) return *has_unmatched_payments_;
+  if (const std::optional<bool> cached = has_unmatched_payments_.load()) return *cached;
   const Result<AccountProofAnswer> answer = client_.prove_account(account_id_);
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   const Account& account = answer->proof.account;
   if (account.mode != AccountMode::ids)
     return make_error("import_required", "wallet {} has the mode {}, so it accepts no idempotency key", account_id_,
                       get_account_mode_name(account.mode));
+  const auto cache_result = [&](bool result) {
+    has_unmatched_payments_ = result;
+    return result;
+  };
   if (account.next_nonce == 0 && account.used_nonces.empty() && account.omitted_nonces.empty())
-    return has_unmatched_payments_.emplace(false);
+    return cache_result(false);
   return look_up_payment(get_unmatched_marker_id()).map([&](const PaymentResult& marker) {
-    return has_unmatched_payments_.emplace(marker.status != PaymentState::unused);
+    return cache_result(marker.status != PaymentState::unused);
   });
 }
 

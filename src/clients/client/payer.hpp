@@ -1,6 +1,6 @@
 #pragma once
 
-#include <mutex>
+#include <atomic>
 
 #include "client/payment_attempts.hpp"
 #include "client/signing.hpp"
@@ -54,9 +54,8 @@ class Payer {
   Client& client_;
   AccountId account_id_;
   PayerOptions options_;
-  mutable std::mutex unmatched_mutex_;
   /// It is final, because no id can be imported in the mode `ids`.
-  mutable std::optional<bool> has_unmatched_payments_;
+  mutable std::atomic<std::optional<bool>> has_unmatched_payments_{std::nullopt};
 };
 
 }  // namespace proofledger

@@ -138,7 +138,13 @@ Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& k
                              request.approval_source);
     });
   };
-  if (request.nonce) return send(*request.nonce).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
+  if (request.nonce) {
+    return send(*request.nonce).and_then([&](SubmissionResult result) -> Result<SubmissionResult> {
+      // `transaction` is unsigned, so only sign_and_submit() can recognize the receipt of this call.
+      if (result.status == SubmissionStatus::finalized && !result.is_repeat) return result;
+      return resolve_given_nonce(transaction, std::move(result));
+    });
+  }
   if (request.generates_reference) transaction.operation = replace_reference(request.operation, generate_reference());
   return send_with_unused_nonce(client, request.sender, [&](Nonce nonce) {
     return send(nonce).and_then([&](SubmissionResult result) {

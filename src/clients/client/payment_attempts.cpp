@@ -1,6 +1,8 @@
 #include "client/payment_attempts.hpp"
-#include "api/unmatched_payments.hpp"
 
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "api/unmatched_payments.hpp"
 #include "ledger/attempt.hpp"
 
 namespace proofledger {
@@ -10,10 +12,25 @@ bool is_abort_or_cancellation(const Operation& operation) {
   return std::holds_alternative<AbortAttempt>(operation) || std::holds_alternative<CancelId>(operation);
 }
 
+/// Returns true if `reference` is the default of the payment's key. A trailing UUID may have had the other case.
+bool is_key_reference(const KeyedPayment& payment, const std::optional<ClientReference>& reference) {
+  constexpr size_t uuid_size = 36;
+  if (reference == payment.key_reference) return true;
+  if (payment.key_reference == ClientReference() || payment.key.size() < uuid_size) return false;
+  const std::string prefix = payment.key.substr(0, payment.key.size() - uuid_size);
+  const std::string suffix = payment.key.substr(prefix.size());
+  const auto is_source = [&](const std::string& key) {
+    return reference == derive_key_reference(key) && derive_payment_id({}, 0, key).value_or(PaymentId()) ==
+                                                         derive_payment_id({}, 0, payment.key).value_or(PaymentId());
+  };
+  return is_source(prefix + boost::to_lower_copy(suffix, std::locale::classic())) ||
+         is_source(prefix + boost::to_upper_copy(suffix, std::locale::classic()));
+}
+
 bool has_same_operation(const KeyedPayment& payment, const PaymentResult& last) {
   const Operation& used = last.receipt.transaction.operation;
   if (is_same_operation(payment.operation, used)) return true;
-  return (last.is_imported || find_reference(used) == payment.key_reference) &&
+  return (last.is_imported || is_key_reference(payment, find_reference(used))) &&
          is_same_operation(payment.operation, replace_reference(used, {}));
 }
 

@@ -2,6 +2,8 @@
 
 // The rules by which a client follows the attempts of one payment id. They do no I/O; see Payer.
 
+#include <map>
+
 #include "base/result.hpp"
 #include "client/operation_reference.hpp"
 #include "client/submission.hpp"
@@ -23,6 +25,8 @@ struct KeyedPayment {
   ClientReference key_reference;
   /// Finds a payment of an earlier version that the wallet's import did not match. Empty to skip that look-up.
   std::string key;
+  /// The same for each cosigner whose payment id is not that of `key`.
+  std::map<AccountId, std::string> cosigner_keys;
 };
 
 /// Sets the id, key_reference and key. Fails with "idempotency_key_invalid".

@@ -120,6 +120,15 @@ SigningKeyList::~SigningKeyList() {
   erase_secrets(expanded_seeds_);
 }
 
+// A nonce remains the hash of a secret and the digest, so a known or repeated mask reuses none for another digest.
+void SigningKeyList::randomize_nonces() {
+  Scalar mask;
+  randombytes_buf(mask.bytes.data(), mask.bytes.size());
+  for (WideScalar& expanded_seed : expanded_seeds_) {
+    for (size_t index = 0; index < mask.bytes.size(); ++index) expanded_seed[1].bytes[index] ^= mask.bytes[index];
+  }
+}
+
 std::vector<Signature> SigningKeyList::sign_digests(std::span<const Hash> digests) const {
   PROOFLEDGER_ASSERT(digests.size() == public_keys_.size(), "{} digests for {} keys", digests.size(),
                      public_keys_.size());

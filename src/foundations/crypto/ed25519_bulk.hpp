@@ -28,6 +28,8 @@ class SigningKeyList {
   ~SigningKeyList();
 
   const std::vector<PublicKey>& get_public_keys() const { return public_keys_; }
+  /// Makes the later signatures differ from those of every other list. They stay valid under RFC 8032.
+  void randomize_nonces();
   /// Signs each digest with the key of the same index.
   std::vector<Signature> sign_digests(std::span<const Hash> digests) const;
 

@@ -6,6 +6,7 @@
 #include "crypto/ed25519_bulk.hpp"
 #include "crypto/hash_list.hpp"
 #include "ledger/cosigner_message.hpp"
+#include "ledger/randomized_signing.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
@@ -130,6 +131,13 @@ void write_padded_transaction(Writer& writer, const Transaction& transaction) {
   writer.write_raw(padding.data(), padded_transaction_size - size);
 }
 
+void sign_with_keys(std::span<Transaction> transactions, const Hash& chain_id, const SigningKeyList& keys) {
+  for (size_t index = 0; index < transactions.size(); ++index)
+    transactions[index].public_key = keys.get_public_keys()[index];
+  const std::vector<Signature> signatures = keys.sign_digests(compute_signed_digests(transactions, chain_id));
+  for (size_t index = 0; index < transactions.size(); ++index) transactions[index].signature = signatures[index];
+}
+
 }  // namespace
 
 uint64_t sum_weights(std::span<const Transaction> transactions) {
@@ -221,11 +229,13 @@ void sign_transaction_randomized(Transaction& transaction, const Hash& chain_id,
 void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id, std::vector<KeySeed> seeds) {
   PROOFLEDGER_ASSERT(seeds.size() == transactions.size(), "{} seeds for {} transactions", seeds.size(),
                      transactions.size());
-  const SigningKeyList keys(std::move(seeds));
-  for (size_t index = 0; index < transactions.size(); ++index)
-    transactions[index].public_key = keys.get_public_keys()[index];
-  const std::vector<Signature> signatures = keys.sign_digests(compute_signed_digests(transactions, chain_id));
-  for (size_t index = 0; index < transactions.size(); ++index) transactions[index].signature = signatures[index];
+  sign_with_keys(transactions, chain_id, SigningKeyList(std::move(seeds)));
+}
+
+void sign_transactions_randomized(std::span<Transaction> transactions, const Hash& chain_id, const KeySeed& seed) {
+  SigningKeyList keys(std::vector(transactions.size(), seed));
+  keys.randomize_nonces();
+  sign_with_keys(transactions, chain_id, keys);
 }
 
 std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> transactions, const Hash& chain_id) {

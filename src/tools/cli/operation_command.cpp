@@ -213,7 +213,9 @@ class OperationRun {
     PROOFLEDGER_RETURN_IF_ERROR(expiry_time_ms);
     if (submission_.is_key_generated) print_retry_options(submission_, transaction_);
     const Payer payer(client_, plan_.sender, {key_seeds.at(plan_.sender), key_seeds, *expiry_time_ms});
-    PaymentResult result = payer.send_payment(key_.make_payment(get_chain_id(), plan_.sender, transaction_.operation));
+    KeyedPayment payment = key_.make_payment(get_chain_id(), plan_.sender, transaction_.operation);
+    payment.cosigner_keys = options_.cosigner_keys;
+    PaymentResult result = payer.send_payment(payment);
     if (!result.receipt.proof) result.receipt.transaction = transaction_;
     return report_payment(submission_, client_, result);
   }

@@ -6,6 +6,7 @@
 #include "cli/receipt_summary.hpp"
 #include "cli/result_file.hpp"
 #include "client/payment.hpp"
+#include "client/transient_error.hpp"
 
 namespace proofledger {
 namespace {
@@ -37,16 +38,26 @@ CommandOutput report_receipt(const SubmissionRequest& request, const Client& cli
   return failure ? make_failure(std::move(summary), *failure) : CommandOutput{.json = std::move(summary)};
 }
 
+/// `timed_out` tells the caller to retry, so only an error that a retry can end has it.
+SubmissionStatus select_error_status(const Error& error) {
+  if (error.code == "chain_mismatch") return SubmissionStatus::chain_mismatch;
+  if (error.code == "before_checkpoint") return SubmissionStatus::before_checkpoint;
+  if (error.code == "version_mismatch") return SubmissionStatus::version_mismatch;
+  if (error.code == "idempotency_conflict") return SubmissionStatus::conflict;
+  return is_transient_error(error) ? SubmissionStatus::timed_out : SubmissionStatus::rejected;
+}
+
 CommandOutput report_missing_receipt(const SubmissionRequest& request, Client& client, const SubmissionResult& result,
                                      Error error) {
   const Status chain_status = client.check_chain();
   if (!chain_status) error = chain_status.error();
-  boost::json::object summary{
-      {"status", get_submission_status_name(chain_status ? result.status : SubmissionStatus::chain_mismatch)}};
+  const SubmissionStatus status = select_error_status(error);
+  boost::json::object summary{{"status", get_submission_status_name(status)}};
   if (request.idempotency_key) summary["idempotency_key"] = *request.idempotency_key;
   const boost::json::object transaction = summarize_transaction(result.transaction);
   summary.insert(transaction.begin(), transaction.end());
-  if (result.status != SubmissionStatus::before_checkpoint && error.code != "possible_duplicate") {
+  if (status != SubmissionStatus::before_checkpoint && status != SubmissionStatus::conflict &&
+      error.code != "possible_duplicate") {
     error.message += fmt::format("; to retry without paying twice, repeat the command with {}",
                                  format_retry_options(request, result.transaction));
   }

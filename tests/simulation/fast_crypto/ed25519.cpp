@@ -72,6 +72,9 @@ SigningKeyList::SigningKeyList(std::vector<KeySeed> seeds, InstructionSet instru
 
 SigningKeyList::~SigningKeyList() = default;
 
+// These signatures have no nonce, and a simulation must be deterministic.
+void SigningKeyList::randomize_nonces() {}
+
 std::vector<Signature> SigningKeyList::sign_digests(std::span<const Hash> digests) const {
   std::vector<Signature> signatures(digests.size());
   for (size_t index = 0; index < digests.size(); ++index)
