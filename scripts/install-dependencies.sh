@@ -16,7 +16,7 @@ case "${1:-}" in
   build | checker) ;;
   packages) packages+=(dpkg-dev file) ;;
   test) packages+=(clang-format-22 clang-tidy-22 clang-tools-22 clang-22 libclang-rt-22-dev openssl python3
-    python3-jsonschema python3-yaml python3-openpyxl python3-pip python3-venv
+    python3-jsonschema python3-yaml python3-openpyxl python3-xlsxwriter python3-pip python3-venv
     shellcheck flake8 mypy spin prometheus chromium fonts-liberation dpkg-dev file git
     systemd iproute2 libnss3-tools tzdata curl) ;;
   *)

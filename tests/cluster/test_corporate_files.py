@@ -98,6 +98,24 @@ class CorporateFileTest(PayoutTestCase):
                          [(f"{earlier_day}T00:00:00Z", f"{earlier_day}T23:59:59Z")])
         self.assertIsNone(statement.find(".//Ntry"))
 
+    def test_camt_statement_books_a_payment_to_the_sender(self):
+        self.pay_message([Row("E2E-1", self.sender, 1250)])
+        path = self.get_path("statement.xml")
+        self.run_wallet_command("statement", camt=path, payout_results=self.results_file)
+        self.assertEqual(list_fields(read_message(path), "Ntry", "Amt", "CdtDbtInd", ".//EndToEndId"),
+                         [("12.50", "DBIT", "E2E-1"), ("12.50", "CRDT", "E2E-1")])
+
+    def test_camt_statements_of_periods_without_blocks_have_their_own_ids(self):
+        path = self.get_path("statement.xml")
+        statement_ids = set()
+        for day in "2020-01-01", "2020-01-02":
+            self.run_wallet_command("statement", camt=path, through=day, **{"from": day})
+            statement_ids.add(read_message(path).findtext(".//Stmt/Id"))
+        self.assertEqual(len(statement_ids), 2)
+        output = self.run_wallet_command("statement", camt=path, through="2020-01-01", expected_exit_code=2,
+                                         **{"from": "2020-01-02"})
+        self.assert_error(output, "usage_invalid", "--from")
+
     def test_file_opens_each_wallet_once(self):
         keys = [run_command("key", "create", self.get_path(f"owner-{index}.key"))["public_key"] for index in range(2)]
 

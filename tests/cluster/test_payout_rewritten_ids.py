@@ -1,6 +1,7 @@
 """A paid file runs again without its results file, after a program has rewritten a column of its --id template."""
 
 from harness import DEFAULT_BALANCE
+from known_failure import expect_known_failure
 from payout_case import PayoutTestCase
 
 
@@ -20,6 +21,15 @@ class RewrittenIdTest(PayoutTestCase):
     def test_number_that_a_data_frame_wrote_as_a_float_is_not_paid_again(self):
         debit = self.pay_both_rows("2027-01,1042", "2027-01,1042.0")
         self.assertEqual(debit, 100)
+
+    def test_month_in_another_language_is_not_paid_again(self):
+        debit = self.pay_both_rows(*(f"{month},1042" for month in ("2027-03", "Mrz-27", "mars-27", "03.2027")))
+        self.assertEqual(debit, 100)
+
+    def test_date_that_became_a_serial_number_is_not_paid_again(self):
+        debit = self.pay_both_rows("2027-01-31,1042", "46418,1042")
+        with expect_known_failure("without its results file, a row whose id changed is paid again"):
+            self.assertEqual(debit, 100)
 
     def test_date_that_a_spreadsheet_rewrote_is_not_paid_again(self):
         debit = self.pay_both_rows(*(f"{date},1042" for date in (

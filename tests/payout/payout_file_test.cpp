@@ -8,6 +8,7 @@
 #include "payout/legs_file.hpp"
 #include "payout/payout_results.hpp"
 #include "payout/row_numbering.hpp"
+#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace proofledger {
@@ -197,6 +198,68 @@ TEST_F(PayoutFileTest, RefusesAUnitOrWalletThatNoKnownWordStates) {
   EXPECT_THAT(read_rows("id,Maksaja,recipient,amount\na,7,2,5", 1, 500), StartsWith("error column_unknown"));
   EXPECT_THAT(read_rows("id,recipient,amount,reference\na,2,12,50 BTC", 1, 1250), StartsWith("error control_mismatch"));
   EXPECT_THAT(read_rows("id;recipient;amount\na;2;12,50 BTC", 1, 1250), StartsWith("error amount_invalid"));
+}
+
+TEST_F(PayoutFileTest, RefusesTextThatMayStateAnotherUnit) {
+  const std::string table = "id,recipient,amount\na,2,5\n";
+  for (const std::string text :
+       {"Currency,EUR", "Currency: Euro", "Currency: Sterling", "Amounts in ₦", "Amounts in HK$", "Amounts in cents",
+        "Amounts in Rappen", "Figures in hundreds", "Euro payroll", "Payroll (pesos)", "Payroll (Canadian dollars)",
+        "Payroll (thousands of USD)", "Payroll $'000", "Payroll kUSD", "Payroll ($m)", "USD x 1000", "USD and GBP"}) {
+    EXPECT_THAT(read_rows(fmt::format("{}\n{}", text, table), 1, 500),
+                AllOf(StartsWith("error currency_mismatch"), HasSubstr("line 1")))
+        << text;
+    EXPECT_THAT(read_rows(fmt::format("{}\"{}\"", table, text), 1, 500),
+                AllOf(StartsWith("error currency_mismatch"), HasSubstr("line 3")))
+        << text;
+  }
+  for (const std::string text : {"Currency,USD", "Currency code: usd", "Amounts in US$", "All amounts in US dollars",
+                                 "Payroll January 2027", "Salaries paid in March", "Cost center 7", "Prepared by Mark",
+                                 "Total amount,\"$2,000.00\"", "Total 2 000", "sep=,"})
+    EXPECT_EQ(read_rows(fmt::format("{}\n{}", text, table), 1, 500), "a>2:500") << text;
+  profile.column_assignments = {"amount=Net (EUR)"};
+  EXPECT_THAT(read_rows("id,recipient,Net (EUR)\na,2,5", 1, 500), StartsWith("error currency_mismatch"));
+}
+
+TEST_F(PayoutFileTest, RefusesADateThatASpreadsheetOfAnyLanguageRewrote) {
+  profile.id_template = "s:{Period}";
+  const auto read_period = [&](const std::string& field) {
+    return read_rows("Period;recipient;amount\n" + field + ";2;1", 1, 100);
+  };
+  for (const std::string field :
+       {"Jan 27",          "janv-27",      "janv.-27", "Mrz-27",       "Okt 27",        "ene-27",
+        "Sept-27",         "JAN-27",       "sty-27",   "January 2027", "enero de 2027", "31 Jan 2027",
+        "31. Januar 2027", "Jan 31, 2027", "27-Jan",   "01.2027",      "1/2027",        "01-2027",
+        "2027/01",         "2027.01",      "01/27",    "2027. 01. 31."})
+    EXPECT_THAT(read_period(field), HasSubstr("is a date in a spreadsheet's format")) << field;
+  for (const std::string field : {"2027-01", "2027-01-31", "INV-27", "inv-27", "row-10", "PRO-12", "emp-2027",
+                                  "13/2027", "may-1042", "2027-0001"})
+    EXPECT_EQ(read_period(field), "s:" + field + ">2:100");
+}
+
+TEST_F(PayoutFileTest, RefusesASplitAmountThatLengthensItsRow) {
+  const std::string header = "id,recipient,amount,reference\n";
+  EXPECT_THAT(read_rows(header + "a,7,1,250.00,", 1, 100), HasSubstr("\"1,250.00\" may be one amount"));
+  EXPECT_THAT(read_rows(header + "a,7,12,50,", 1, 1200), HasSubstr("may be one amount"));
+  EXPECT_EQ(read_rows(header + "a,7,12.00,50,\nb,7,1,January,", 2, 1300), "a>7:1200 b>7:100");
+}
+
+TEST_F(PayoutFileTest, ReferenceThatResemblesAHeaderIsText) {
+  const auto file =
+      read_file("id,recipient,amount,reference\na,2,1,|id|recipient|amount|sender|attempt|outcome|", 1, 100);
+  ASSERT_TRUE(file);
+  ASSERT_TRUE(write_payout_results(directory.get_path() / "results.csv", *file));
+  EXPECT_TRUE(read_payout_results(directory.get_path() / "results.csv", *file));
+}
+
+TEST_F(PayoutFileTest, MisreadFileIsRefusedDespiteControlValuesFromTheSameReading) {
+  for (const auto& [text, row_count, total] : {std::tuple("id,recipient,amount\na,2,5\nb,3,6\nTotal,8,11", 3, 2200),
+                                               {"id,recipient,amount,reference\na,7,1,250", 1, 100},
+                                               {"Palkat tuhansina\nid,recipient,amount\na,7,1", 1, 100}}) {
+    const bool is_accepted = read_file(text, row_count, total).has_value();
+    expect_known_failure("control values from a misread file confirm the misreading",
+                         [&] { EXPECT_FALSE(is_accepted); });
+  }
 }
 
 TEST_F(PayoutFileTest, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {

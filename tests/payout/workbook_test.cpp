@@ -80,15 +80,16 @@ TEST_F(WorkbookTest, ReadsBinaryFractionsAsTheDecimalsThatWereTyped) {
 
 TEST_F(WorkbookTest, RefusesAmountsThatMayDifferFromWhatIsShown) {
   const std::vector<std::tuple<std::string, std::string, std::string>> cases{
-      {make_number_cell("33.333333333333336", 1), "0.00", "has 13 decimals"},
+      {make_number_cell("33.333333333333336", 1), "General", "has 13 decimals"},
+      {make_number_cell("33.333333333333336", 1), "0.00", "more decimals than its format shows"},
       {make_number_cell("12345678901234.56"), "0", "may have lost digits"},
       {make_number_cell("1E+15"), "0", "in cell C2 has over 15 digits"},
       {make_number_cell("-5"), "0", "is not positive"},
       {make_number_cell("46143", 2), "0", "is a date"},
       {make_number_cell("5", 1), "#,##0.00\\ [$€-407]", "is not a number in USD"},
-      {make_number_cell("5", 1), R"(0.0,,"M")", "is not a number in USD"},
-      {make_number_cell("5000", 1), "#,##0,", "is not a number in USD"},
-      {make_number_cell("0.5", 1), "0%", "is not a number in USD"},
+      {make_number_cell("5", 1), R"(0.0,,"M")", "has a number format"},
+      {make_number_cell("5000", 1), "#,##0,", "has a number format"},
+      {make_number_cell("0.5", 1), "0%", "has a number format"},
       {"<c><v>1</v><v>2</v></c>", "0", "has two values"},
       {make_number_cell("NaN"), "0", "error value"},
       {R"(<c t="e"><f>1/0</f><v>#DIV/0!</v></c>)", "0", "error value"},
@@ -97,8 +98,60 @@ TEST_F(WorkbookTest, RefusesAmountsThatMayDifferFromWhatIsShown) {
   };
   for (const auto& [cell, format_code, message] : cases)
     EXPECT_THAT(read_parts(make_workbook(make_payment(cell), format_code)), HasSubstr(message));
-  for (const char* format_code : {R"(_("$"* #,##0.00_);_("$"* \(#,##0.00\))", "[Red]General", "[$USD] 0.00E+00", "@"})
+  for (const char* format_code : {R"(_("$"* #,##0.00_);_("$"* \(#,##0.00\))", "[Red]General", "[$USD] 0.00", "@"})
     EXPECT_EQ(read_parts(make_workbook(make_payment(make_number_cell("5", 1)), format_code)), "2:a-1>7:500:");
+}
+
+TEST_F(WorkbookTest, AcceptsOnlyFormatsThatShowTheAmount) {
+  const auto read_amount = [&](const char* format_code) {
+    return read_parts(make_workbook(make_payment(make_number_cell("1234.5", 1)), format_code));
+  };
+  for (const char* format_code :
+       {"0.0", "#,##0.00", "#,##0.##", R"(#\ ##0.00)", "[$$-409]#,##0.00;[Red]-[$$-409]#,##0.00", "[$$-en-US]0.00",
+        R"(\$#,##0.00_);[Color10]\(\$#,##0.00\))", R"(0.00" USD")", "[$-409]0.00", R"(General" $")"})
+    EXPECT_EQ(read_amount(format_code), "2:a-1>7:123450:") << format_code;
+  for (const char* format_code :
+       {R"("$"#,##0,)", "#,##0,.00", R"(0.00,"$")", "[&lt;1]0.00;0.00%", "0.00;[&gt;5]0.00,", ";;;", R"("7")",
+        R"(0.00"0")", R"(0"."00.00)", "*90.00", "[White]0.00", "0.00E+00", "# ?/?", "0.00%", "[DBNum1]0.00"})
+    EXPECT_THAT(read_amount(format_code), HasSubstr("in cell C2 has a number format")) << format_code;
+  for (const char* format_code : {"0", "#,##0", R"("$"#,##0)"})
+    EXPECT_THAT(read_amount(format_code), HasSubstr("in cell C2 is a fraction with more decimals")) << format_code;
+  for (const char* format_code : {"[$$-1009]0.00", "[$$-C09]0.00", "[$$-80A]0.00", "[$$-en-CA]0.00", "[$€-2] 0.00"})
+    EXPECT_THAT(read_amount(format_code), HasSubstr("is not a number in USD")) << format_code;
+  options.currency = {{'E', 'U', 'R'}, 2};
+  for (const char* format_code : {"0.00 [$€-407]", "[$€-2] 0.00", "[$€-x-euro2] 0.00", R"(0.00 "€")"})
+    EXPECT_EQ(read_amount(format_code), "2:a-1>7:123450:") << format_code;
+}
+
+TEST_F(WorkbookTest, TextMustBeShownUnchanged) {
+  const std::string rows = make_payment(make_number_cell("1"), R"(<c s="1" t="inlineStr"><is><t>A17</t></is></c>)");
+  for (const char* format_code : {"@", "0.00%", "yyyy-mm-dd;@", "0;0;0;_(@_)"})
+    EXPECT_EQ(read_parts(make_workbook(rows, format_code)), "2:a-1>7:100:A17") << format_code;
+  for (const char* format_code : {R"("INV-"@)", R"(;;;"B18")", ";;;", "0;@@"})
+    EXPECT_THAT(read_parts(make_workbook(rows, format_code)), HasSubstr("in cell D2 has a number format"))
+        << format_code;
+}
+
+TEST_F(WorkbookTest, FormulaNeedsAComputedResult) {
+  const auto make_formula_workbook = [](const char* cell) {
+    return make_workbook(make_payment(make_number_cell("1"), cell));
+  };
+  EXPECT_EQ(read_parts(make_formula_workbook(R"(<c t="str"><f>""</f><v></v></c>)")), "2:a-1>7:100:");
+  EXPECT_THAT(read_parts(make_formula_workbook(R"(<c t="str"><f>A1</f></c>)")), HasSubstr("in cell D2 is a formula"));
+  const std::string array_row = R"(<row><c r="D1"><f t="array" ref="D1:D3">F1:F3</f></c></row>)";
+  EXPECT_THAT(read_parts(make_workbook(array_row + make_payment(make_number_cell("1")))),
+              HasSubstr("in cell D3 is a formula"));
+  for (const char* attributes : {R"(fullCalcOnLoad="1")", R"(calcMode="manual" calcOnSave="0")"}) {
+    WorkbookParts parts = make_formula_workbook("<c><f>A1</f><v>0</v></c>");
+    boost::replace_first(parts["xl/workbook.xml"], "</sheets>", fmt::format("</sheets><calcPr {}/>", attributes));
+    EXPECT_THAT(read_parts(parts), HasSubstr("in cell D2 is a formula"));
+  }
+}
+
+TEST_F(WorkbookTest, HiddenRowIsNeitherPaidNorSkipped) {
+  const std::string rows =
+      boost::replace_last_copy(make_payment(make_number_cell("1")), "<row>", R"(<row hidden="1">)");
+  EXPECT_THAT(read_parts(make_workbook(rows)), HasSubstr("line 2: the row is hidden"));
 }
 
 TEST_F(WorkbookTest, NumberHasOnlyOneReading) {
@@ -135,8 +188,8 @@ TEST_F(WorkbookTest, IdentifiersAreThoseOfTheCsvExportOrRefused) {
       {make_number_cell("46418", 2), "0", "is a date"},
       {make_number_cell("42", 1), R"("INV-"0000)", "a formatted number"},
       {make_number_cell("1042", 1), "#,##0", "a formatted number"},
-      {make_number_cell("1042", 1), R"(0000"."0000)", "a formatted number"},
-      {make_number_cell("1042", 1), "0,", "a formatted number"},
+      {make_number_cell("1042", 1), R"(0000"."0000)", "has a number format"},
+      {make_number_cell("1042", 1), "0,", "has a number format"},
       {make_number_cell("1042.4", 1), "0", "a fraction"},
       {make_number_cell("2027.1"), "0", "a fraction"},
   };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 
 #include "csv/file_kind.hpp"
 #include "csv/record_parser.hpp"
@@ -18,7 +19,10 @@ constexpr std::string_view delimiters = ",;\t|";
 constexpr size_t title_row_count_max = 1000;
 
 auto match_name(std::string_view name) {
-  return [name](const std::string& field) { return is_same_column(field, name); };
+  // A row of a workbook can have 16,383 empty fields for one cell.
+  return [name, is_unnamed = trim_white_space(name).empty()](const std::string& field) {
+    return field.empty() ? is_unnamed : is_same_column(field, name);
+  };
 }
 
 size_t count_required_columns(const CsvFormat& format, const CsvFields& fields) {
@@ -59,20 +63,33 @@ struct HeaderSearch {
 };
 
 Result<char> find_delimiter(std::string_view first_block, const CsvFormat& format) {
-  std::string header_delimiters;
+  // By line number and delimiter.
+  std::map<std::pair<size_t, char>, CsvFields> headers;
   HeaderSearch search{format};
   for (const char delimiter : delimiters) {
     bool has_header = false;
     CsvRecordParser parser(delimiter, [&](const CsvFields& fields) {
-      has_header = has_header || search.add_record(fields);
+      if (has_header || !search.add_record(fields)) return Status();
+      has_header = true;
+      headers[{parser.get_line_number(), delimiter}] = fields;
       return Status();
     });
     std::ignore = parser.parse_block(first_block).and_then([&] { return parser.finish(); });
-    if (has_header) header_delimiters += delimiter;
   }
-  if (header_delimiters.empty()) return tl::unexpected(describe_missing_header(format, search.closest_record));
-  // A header with one column has no delimiter, and the comma is the first.
-  if (header_delimiters.size() == 1 || search.closest_record.size() == 1) return header_delimiters.front();
+  if (headers.empty()) return tl::unexpected(describe_missing_header(format, search.closest_record));
+  // A header with one column has no delimiter.
+  if (search.closest_record.size() == 1) return delimiters.front();
+  const auto [first_line_number, first_delimiter] = headers.begin()->first;
+  std::string header_delimiters;
+  for (const auto& [position, fields] : headers) {
+    // A later line with the first header's delimiter is a row, whatever its fields contain.
+    const bool is_row = position.first > first_line_number &&
+                        std::ranges::any_of(fields, [delimiter = first_delimiter](const std::string& field) {
+                          return field.find(delimiter) != std::string::npos;
+                        });
+    if (!is_row) header_delimiters += position.second;
+  }
+  if (header_delimiters.size() == 1) return first_delimiter;
   return make_error("csv_invalid", "the file has a header for each of the delimiters {:?}", header_delimiters);
 }
 
@@ -124,7 +141,19 @@ std::string_view describe_cell_problem(CellKind kind, bool is_amount) {
     case CellKind::error_value:
       return "is a spreadsheet's error value";
     case CellKind::uncomputed_formula:
-      return "is a formula without a stored result; open the workbook, and save it";
+      return "is a formula without a stored result; recalculate the workbook in a spreadsheet, and save it";
+    case CellKind::unsupported_format:
+      return "has a number format that may show another value; use General, or a format such as #,##0.00";
+    case CellKind::hidden_decimals:
+      return "is a fraction with more decimals than its format shows; use ROUND, or show them";
+    case CellKind::formatted_text:
+      return "has a number format that shows another text; use the format General or @";
+    case CellKind::conditional_format:
+      return "has a conditional number format, which may show another value; remove that rule";
+    case CellKind::hidden_column:
+      return "is in a hidden column; unhide it";
+    case CellKind::merged:
+      return "is merged with other cells; unmerge them, and give each its value";
   }
   return {};
 }
@@ -132,6 +161,15 @@ std::string_view describe_cell_problem(CellKind kind, bool is_amount) {
 /// Returns true for the line "sep=" and the delimiter, which tells Excel how to split the file.
 bool is_delimiter_declaration(const CsvFields& fields) {
   return fields.front() == "sep=" && std::all_of(fields.begin() + 1, fields.end(), std::mem_fn(&std::string::empty));
+}
+
+/// Returns true for the parts of 1,250.00 or 12,50.
+bool is_split_number(std::string_view first, std::string_view second) {
+  constexpr std::string_view digits = "0123456789";
+  const size_t digit_count = std::min(second.find_first_not_of(digits), second.size());
+  return !first.empty() && digits.find(first.back()) != std::string_view::npos &&
+         first.find_first_of(".,") == std::string_view::npos && (digit_count == 2 || digit_count == 3) &&
+         (digit_count == second.size() || second[digit_count] == '.');
 }
 
 /// Classifies the records, and selects the fields of each row.
@@ -143,11 +181,16 @@ class TableReader {
 
   bool has_header() const { return !header_.empty(); }
 
-  /// `cell_kinds` is empty for CSV.
+  /// `sheet_row` is null for CSV.
   Status handle_record(const CsvFields& fields, uint64_t line_number, bool is_multiline,
-                       std::span<const CellKind> cell_kinds = {}) {
-    const CsvRecordKind kind = classify_record(fields);
-    if (on_record_) on_record_({kind, line_number, delimiter_, fields});
+                       const SheetRow* sheet_row = nullptr) {
+    for (size_t index = 0; index < field_indexes_.size(); ++index) selected_fields_[index] = get_field(fields, index);
+    const CsvRecordKind kind = classify_record(fields, sheet_row);
+    if (on_record_)
+      on_record_({kind, line_number, delimiter_, fields,
+                  sheet_row == nullptr ? std::span<const CellKind>() : sheet_row->kinds});
+    if (sheet_row != nullptr && has_header())
+      (kind == CsvRecordKind::row ? row_numbers_ : skipped_row_numbers_).push_back(static_cast<uint32_t>(line_number));
     if (kind == CsvRecordKind::title && !format_.controlled_key_index && !is_delimiter_declaration(fields)) {
       errors_.add_error(
           line_number,
@@ -158,12 +201,26 @@ class TableReader {
     if (kind != CsvRecordKind::row) return {};
     if (row_count_++ == format_.row_count_max)
       return make_error(format_.row_limit_error_code, "the file has over {} rows", format_.row_count_max);
-    for (size_t index = 0; index < field_indexes_.size(); ++index) selected_fields_[index] = get_field(fields, index);
-    const Status status = check_row(fields, is_multiline, /*has_delimiter=*/cell_kinds.empty())
-                              .and_then([&] { return apply_cell_kinds(cell_kinds, line_number); })
+    const Status status = check_row(fields, is_multiline, /*has_delimiter=*/sheet_row == nullptr)
+                              .and_then([&] { return sheet_row == nullptr ? Status() : check_cells(*sheet_row); })
                               .and_then([&] { return on_row_({line_number, selected_fields_}); });
     if (!status) errors_.add_error(line_number, status.error());
     return {};
+  }
+
+  /// Follows the last record, and reports the first cell of `range` that a row reads.
+  void check_range(const CellRange& range) {
+    for (size_t index = 0; index < field_indexes_.size(); ++index) {
+      const size_t column_index = field_indexes_[index];
+      if (column_index < range.first_column_index || column_index > range.last_column_index) continue;
+      uint64_t row_number = find_next_number(row_numbers_, range.first_row_number);
+      // A record without a key of its own may show that of the range's first row.
+      if (index == format_.controlled_key_index && range.kind != CellKind::conditional_format)
+        row_number = std::min(row_number, find_next_number(skipped_row_numbers_, uint64_t{range.first_row_number} + 1));
+      if (row_number > range.last_row_number) continue;
+      return errors_.add_error(row_number, describe_cell(column_index, row_number, "",
+                                                         describe_cell_problem(range.kind, /*is_amount=*/false)));
+    }
   }
 
  private:
@@ -174,31 +231,60 @@ class TableReader {
     return index < fields.size() ? std::string_view(fields[index]) : std::string_view();
   }
 
-  Status apply_cell_kinds(std::span<const CellKind> cell_kinds, uint64_t row_number) {
+  static uint64_t find_next_number(const std::vector<uint32_t>& numbers, uint64_t number_min) {
+    const auto number = std::ranges::lower_bound(numbers, number_min);
+    return number == numbers.end() ? UINT64_MAX : *number;
+  }
+
+  static CellKind get_cell_kind(const SheetRow& row, size_t column_index) {
+    return column_index < row.kinds.size() ? row.kinds[column_index] : CellKind::text;
+  }
+
+  Error describe_cell(size_t column_index, uint64_t row_number, std::string_view field,
+                      std::string_view problem) const {
+    return {"xlsx_invalid", fmt::format("{}{} in cell {} {}", escape_field(header_[column_index]),
+                                        field.empty() ? "" : " " + quote_field(field),
+                                        format_cell_name(column_index, row_number), problem)};
+  }
+
+  /// Accepts a row only if the sheet shows each field that is read. Marks an amount that is a number.
+  Status check_cells(const SheetRow& row) {
+    if (row.is_hidden) return make_error("xlsx_invalid", "the row is hidden or filtered; show it, or delete it");
+    const auto check_cell = [&](size_t column_index, bool is_amount) -> Status {
+      const std::string_view problem = describe_cell_problem(get_cell_kind(row, column_index), is_amount);
+      if (problem.empty()) return {};
+      return tl::unexpected(describe_cell(column_index, row.number, row.fields[column_index], problem));
+    };
     for (size_t index = 0; index < field_indexes_.size(); ++index) {
-      const size_t column_index = field_indexes_[index];
-      if (column_index >= cell_kinds.size() || cell_kinds[column_index] == CellKind::text) continue;
       const bool is_amount = index == format_.amount_index;
-      if (const std::string_view problem = describe_cell_problem(cell_kinds[column_index], is_amount);
-          !problem.empty()) {
-        return make_error("xlsx_invalid", "{} {} in cell {} {}", escape_field(header_[column_index]),
-                          quote_field(selected_fields_[index]), format_cell_name(column_index, row_number), problem);
-      }
-      if (is_amount)
+      PROOFLEDGER_RETURN_IF_ERROR(check_cell(field_indexes_[index], is_amount));
+      if (is_amount && get_cell_kind(row, field_indexes_[index]) != CellKind::text)
         selected_fields_[index] = marked_amount_.assign(1, numeric_cell_marker).append(selected_fields_[index]);
+    }
+    for (size_t index = 0; format_.copies_other_columns && index < std::min(header_.size(), row.kinds.size());
+         ++index) {
+      if (row.kinds[index] >= CellKind::rounded_number && !is_ignored(header_[index]))
+        return check_cell(index, /*is_amount=*/false);
     }
     return {};
   }
 
-  CsvRecordKind classify_record(const CsvFields& fields) const {
+  bool is_keyless_record(const SheetRow* sheet_row) const {
+    if (!format_.controlled_key_index) return false;
+    const size_t key_index = *format_.controlled_key_index;
+    // Such a cell may show a key that its value lacks.
+    if (sheet_row != nullptr && get_cell_kind(*sheet_row, field_indexes_[key_index]) != CellKind::text) return false;
+    return selected_fields_[key_index].empty() || (format_.is_footer && format_.is_footer(selected_fields_));
+  }
+
+  CsvRecordKind classify_record(const CsvFields& fields, const SheetRow* sheet_row) const {
     if (header_.empty()) {
       return count_required_columns(format_, fields) == format_.required.size() ? CsvRecordKind::header
                                                                                 : CsvRecordKind::title;
     }
-    const bool lacks_key = format_.controlled_key_index && get_field(fields, *format_.controlled_key_index).empty();
     // With one column, the header is also a possible value.
     const bool is_repeated_header = fields.size() > 1 && fields == header_;
-    return lacks_key || is_repeated_header ? CsvRecordKind::skipped : CsvRecordKind::row;
+    return is_repeated_header || is_keyless_record(sheet_row) ? CsvRecordKind::skipped : CsvRecordKind::row;
   }
 
   bool is_ignored(std::string_view name) const {
@@ -251,7 +337,13 @@ class TableReader {
                         has_delimiter && delimiter_ == ',' ? "; a value with a comma needs quotation marks" : "",
                         format_.ignored ? "; --ignore-column '' ignores unnamed columns" : "");
     }
-    return {};
+    if (!has_delimiter || delimiter_ != ',' || !format_.amount_index || fields.size() <= header_.size()) return {};
+    const size_t index = field_indexes_[*format_.amount_index];
+    if (!is_split_number(fields[index], fields[index + 1])) return {};
+    return make_error(
+        "csv_invalid",
+        "the row has more fields than the header, so {} may be one amount; a value with a comma needs quotation marks",
+        quote_field(fields[index] + ',' + fields[index + 1]));
   }
 
   const CsvFormat& format_;
@@ -267,6 +359,9 @@ class TableReader {
   std::vector<std::string_view> selected_fields_;
   std::string marked_amount_;
   uint64_t row_count_ = 0;
+  // Of a workbook's records below the header.
+  std::vector<uint32_t> row_numbers_;
+  std::vector<uint32_t> skipped_row_numbers_;
 };
 
 Status read_workbook_table(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
@@ -276,8 +371,11 @@ Status read_workbook_table(const CsvFormat& format, RowErrors& errors, const Csv
   const Result<WorkbookSheet> sheet = choose_sheet(*workbook, format);
   PROOFLEDGER_RETURN_IF_ERROR(sheet);
   TableReader reader(format, ',', errors, on_row, on_record);
-  return workbook->read_rows(*sheet, [&](const SheetRow& row) {
-    return reader.handle_record(row.fields, row.number, /*is_multiline=*/false, row.kinds).map([] { return true; });
+  const auto handle_row = [&](const SheetRow& row) {
+    return reader.handle_record(row.fields, row.number, /*is_multiline=*/false, &row).map([] { return true; });
+  };
+  return workbook->read_rows(*sheet, handle_row).map([&](const std::vector<CellRange>& ranges) {
+    for (const CellRange& range : ranges) reader.check_range(range);
   });
 }
 

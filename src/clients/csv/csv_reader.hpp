@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "csv/number_format.hpp"
 #include "csv/row_errors.hpp"
 
 namespace proofledger {
@@ -24,10 +25,14 @@ struct CsvFormat {
   /// columns. Unset if the command has no --ignore-column.
   std::optional<CsvFields> ignored;
   bool ignores_all_other_columns = false;
+  /// The caller copies the columns that are not read, so a workbook must have their values.
+  bool copies_other_columns = false;
   /// Set if the caller compares the rows with a declared count and total, which expose a lost row or
   /// another unit. A record in which this required column is empty is then no row, a field may have line breaks, and
   /// the file may have titles.
   std::optional<size_t> controlled_key_index;
+  /// With controlled_key_index, receives the fields of a CsvRow, and returns true for a further record that is no row.
+  std::function<bool(std::span<const std::string_view> fields)> is_footer;
   /// An iconv name, for a file without a byte order mark. Empty for UTF-8.
   std::string encoding;
   uint64_t row_count_max = UINT64_MAX;
@@ -52,6 +57,8 @@ struct CsvRecord {
   uint64_t line_number = 0;
   char delimiter = ',';
   std::span<const std::string> fields;
+  /// One for each field of a workbook. Empty for CSV.
+  std::span<const CellKind> cell_kinds;
 };
 
 using CsvRowHandler = std::function<Status(const CsvRow& row)>;

@@ -36,21 +36,27 @@ bool may_end_cell(char byte) {
 void append_field(std::string& output, std::string_view field) {
   const bool needs_quotes =
       std::ranges::any_of(field, [](char byte) { return byte == ',' || byte == '"' || may_end_cell(byte); });
-  if (needs_quotes) output += '"';
-  if (needs_apostrophe(field)) output += '\'';
   if (!needs_quotes) {
+    if (needs_apostrophe(field)) output += '\'';
     output += field;
     return;
   }
-  for (size_t offset = 0; offset < field.size(); ++offset) {
-    const char byte = field[offset];
-    output.append(byte == '"' ? 2 : 1, byte);
-    if (may_end_cell(byte) && starts_formula(field.substr(offset + 1))) output += '\'';
-  }
+  // No number needs quotation marks.
+  output += '"';
+  for (const char byte : escape_formulas(field)) output.append(byte == '"' ? 2 : 1, byte);
   output += '"';
 }
 
 }  // namespace
+
+std::string escape_formulas(std::string_view field) {
+  std::string text;
+  for (size_t offset = 0; offset < field.size(); ++offset) {
+    if ((offset == 0 || may_end_cell(field[offset - 1])) && starts_formula(field.substr(offset))) text += '\'';
+    text += field[offset];
+  }
+  return text;
+}
 
 std::string unescape_field(std::string_view field) {
   if (field.starts_with('\'') && needs_apostrophe(field.substr(1))) field.remove_prefix(1);

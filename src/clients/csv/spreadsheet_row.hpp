@@ -14,6 +14,9 @@ inline constexpr std::string_view utf8_byte_order_mark = "\xEF\xBB\xBF";
 /// before a number whose digits would be lost.
 void append_spreadsheet_row(std::string& output, std::initializer_list<std::string_view> fields);
 
+/// Returns `field` with the apostrophes that append_spreadsheet_row() puts before formulas.
+std::string escape_formulas(std::string_view field);
+
 /// Removes each apostrophe that append_spreadsheet_row() would have inserted.
 std::string unescape_field(std::string_view field);
 

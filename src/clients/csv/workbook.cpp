@@ -2,9 +2,11 @@
 
 #include <unicode/unistr.h>
 
+#include <bitset>
 #include <charconv>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "csv/csv_reader.hpp"
 #include "csv/record_parser.hpp"
@@ -27,6 +29,16 @@ std::optional<Value> parse_number(std::string_view text, Base... base) {
 
 std::string get_attribute(const XmlElement& element, std::string_view name) {
   return std::string(element.find_attribute(name).value_or("").substr(0, attribute_size_max));
+}
+
+bool get_flag(const XmlElement& element, std::string_view name, bool default_value = false) {
+  const std::optional<std::string_view> text = element.find_attribute(name);
+  return text ? *text == "1" || *text == "true" : default_value;
+}
+
+/// `size_name` is the attribute for the height of a row or the width of a column.
+bool is_element_hidden(const XmlElement& element, std::string_view size_name) {
+  return get_flag(element, "hidden") || parse_number<double>(element.find_attribute(size_name).value_or("")) == 0.0;
 }
 
 /// Replaces the escapes such as _x000D_, each of which is one UTF-16 unit.
@@ -106,7 +118,8 @@ std::optional<std::string> find_part_name(const Relationships& relationships, st
   return std::nullopt;
 }
 
-Status read_formats(ZipArchive& archive, const std::string& part_name, std::vector<NumberFormat>& formats) {
+Status read_formats(ZipArchive& archive, const std::string& part_name, std::vector<NumberFormat>& formats,
+                    std::vector<bool>& conditional_number_formats) {
   std::map<uint64_t, NumberFormat> defined_formats;
   return visit_elements(archive, part_name, [&](const XmlElement& element) {
     const uint64_t id = parse_number<uint64_t>(get_attribute(element, "numFmtId")).value_or(0);
@@ -114,6 +127,11 @@ Status read_formats(ZipArchive& archive, const std::string& part_name, std::vect
       defined_formats[id] = parse_number_format(get_attribute(element, "formatCode"));
       return true;
     }
+    if (element.path == "/styleSheet/dxfs/dxf") {
+      conditional_number_formats.push_back(false);
+      return true;
+    }
+    if (element.path == "/styleSheet/dxfs/dxf/numFmt") conditional_number_formats.back() = true;
     if (element.path != "/styleSheet/cellXfs/xf") return false;
     formats.push_back(defined_formats.contains(id) ? defined_formats[id] : get_builtin_number_format(id));
     return true;
@@ -148,6 +166,18 @@ std::optional<size_t> parse_column_index(std::string_view cell_name) {
   return number == 0 ? std::nullopt : std::optional(number - 1);
 }
 
+/// Parses "C2:D4" or "C2". A missing row or column stands for all.
+CellRange parse_cell_range(std::string_view text, CellKind kind) {
+  const auto parse_row_number = [](std::string_view name) {
+    return parse_number<uint32_t>(name.substr(std::min(name.find_first_of("0123456789"), name.size())));
+  };
+  const std::string_view first = text.substr(0, text.find(':'));
+  const std::string_view last = text.substr(text.find(':') + 1);
+  return {kind, parse_row_number(first).value_or(1), parse_row_number(last).value_or(UINT32_MAX),
+          static_cast<uint32_t>(parse_column_index(first).value_or(0)),
+          static_cast<uint32_t>(parse_column_index(last).value_or(column_count_max))};
+}
+
 }  // namespace
 
 class Workbook::SheetReader : public XmlHandler {
@@ -156,28 +186,47 @@ class Workbook::SheetReader : public XmlHandler {
 
   Status start_element(const XmlElement& element) override {
     if (element.path == cell_path) return start_cell(element);
-    return element.path == row_path ? start_row(element) : Status();
+    if (element.path == row_path) return start_row(element);
+    if (element.path == "/worksheet/cols/col") return add_columns(element);
+    if (element.path == "/worksheet/sheetData/row/c/f") {
+      if (element.find_attribute("t") != "shared") array_range_ = get_attribute(element, "ref");
+    } else if (element.path == "/worksheet/mergeCells/mergeCell") {
+      add_ranges(element.find_attribute("ref").value_or(""), CellKind::merged);
+    } else if (element.path.find(conditional_path) != std::string_view::npos) {
+      start_conditional_element(element);
+    }
+    return {};
   }
 
   Status end_element(std::string_view path, std::string_view text) override {
     if (path == row_path) return finish_row();
-    if (!path.starts_with(cell_path)) return {};
+    if (!path.starts_with(cell_path)) {
+      if (path.ends_with("/conditionalFormatting/sqref")) conditional_ranges_ = text;
+      if (path.ends_with(conditional_path) && has_conditional_format_)
+        add_ranges(conditional_ranges_, CellKind::conditional_format);
+      return {};
+    }
     path.remove_prefix(cell_path.size());
     if (path.empty()) return finish_cell();
     if (path == "/f") has_formula_ = true;
     // Some writers give a cell both a value and an inline string, and the type selects one.
     if (type_ == "inlineStr") {
+      has_value_ |= path == "/is";
       if (path.starts_with("/is") && is_string_text(path.substr(3))) value_ += text;
     } else if (path == "/v") {
       if (!value_.empty()) return make_cell_error("has two values");
       value_ = text;
+      has_value_ = true;
     }
     return value_.size() <= csv_record_size_max ? Status() : make_cell_error("is too long");
   }
 
   bool is_finished() const override { return is_finished_; }
+  std::vector<CellRange> take_ranges() && { return std::move(ranges_); }
 
  private:
+  /// Below the sheet, or below one of its extensions.
+  static constexpr std::string_view conditional_path = "/conditionalFormatting";
   static constexpr std::string_view row_path = "/worksheet/sheetData/row";
   static constexpr std::string_view cell_path = "/worksheet/sheetData/row/c";
 
@@ -185,11 +234,44 @@ class Workbook::SheetReader : public XmlHandler {
     return make_error("xlsx_invalid", "cell {} {}", format_cell_name(column_index_, row_.number), cause);
   }
 
+  /// Spaces separate the ranges in `text`.
+  void add_ranges(std::string_view text, CellKind kind) {
+    for (const auto range : std::views::split(text, ' ')) {
+      if (!range.empty()) ranges_.push_back(parse_cell_range({range.begin(), range.end()}, kind));
+    }
+  }
+
+  void start_conditional_element(const XmlElement& element) {
+    if (element.path.ends_with(conditional_path)) {
+      conditional_ranges_ = element.find_attribute("sqref").value_or("");
+      has_conditional_format_ = false;
+    }
+    const std::vector<bool>& formats = workbook_.conditional_number_formats_;
+    const size_t index = parse_number<size_t>(get_attribute(element, "dxfId")).value_or(SIZE_MAX);
+    has_conditional_format_ |= (index < formats.size() && formats[index]) || element.path.ends_with("/dxf/numFmt");
+  }
+
+  Status add_columns(const XmlElement& element) {
+    if (!is_element_hidden(element, "width")) return {};
+    const auto get_number = [&](std::string_view name) {
+      return std::clamp<size_t>(parse_number<size_t>(get_attribute(element, name)).value_or(1), 1, column_count_max);
+    };
+    const size_t last_number = get_number("max");
+    for (size_t number = get_number("min"); number <= last_number; ++number) hidden_columns_.set(number - 1);
+    return workbook_.archive_.add_expanded_size(last_number);
+  }
+
+  const NumberFormat& get_cell_format() const {
+    static const NumberFormat general_format{.is_plain = true};
+    return style_index_ < workbook_.formats_.size() ? workbook_.formats_[style_index_] : general_format;
+  }
+
   Status start_row(const XmlElement& element) {
     const auto text = element.find_attribute("r");
     const uint64_t number = text ? parse_number<uint32_t>(*text).value_or(0) : row_.number + 1;
     if (number <= row_.number) return make_error("xlsx_invalid", "row {} follows row {}", number, row_.number);
     row_.number = number;
+    row_.is_hidden = is_element_hidden(element, "ht");
     row_.fields.clear();
     row_.kinds.clear();
     next_column_index_ = 0;
@@ -205,14 +287,21 @@ class Workbook::SheetReader : public XmlHandler {
     type_ = element.find_attribute("t").value_or("n");
     style_index_ = parse_number<size_t>(element.find_attribute("s").value_or("0")).value_or(0);
     value_.clear();
+    array_range_.clear();
     has_formula_ = false;
+    has_value_ = false;
     return {};
   }
 
   /// Replaces `value_` by the cell's text.
   Result<CellKind> convert_value() {
     // Only a formula of the type "str" can yield the empty text.
-    if (value_.empty()) return has_formula_ && type_ != "str" ? CellKind::uncomputed_formula : CellKind::text;
+    const bool has_result = !value_.empty() || (has_value_ && type_ == "str");
+    if (has_formula_ && !(has_result && workbook_.has_computed_formulas_)) {
+      add_ranges(array_range_, CellKind::uncomputed_formula);
+      return CellKind::uncomputed_formula;
+    }
+    if (value_.empty()) return CellKind::text;
     if (type_ == "n" || type_ == "d") return convert_number();
     if (type_ == "e") return CellKind::error_value;
     if (type_ == "b") {
@@ -227,13 +316,11 @@ class Workbook::SheetReader : public XmlHandler {
     }
     unescape_text(value_);
     normalize_field(value_);
-    return CellKind::text;
+    return get_cell_format().shows_text_unchanged ? CellKind::text : CellKind::formatted_text;
   }
 
   Result<CellKind> convert_number() {
-    static const NumberFormat general_format{.is_plain = true};
-    const std::vector<NumberFormat>& formats = workbook_.formats_;
-    const NumberFormat& format = style_index_ < formats.size() ? formats[style_index_] : general_format;
+    const NumberFormat& format = get_cell_format();
     // The type "d" has the form 2027-01-31T00:00:00.
     if (type_ == "d") {
       const bool is_month = format.kind == NumberFormat::Kind::iso_month;
@@ -256,7 +343,7 @@ class Workbook::SheetReader : public XmlHandler {
     row_.fields.resize(column_index_);
     row_.kinds.resize(column_index_);
     row_.fields.push_back(value_);
-    row_.kinds.push_back(*kind);
+    row_.kinds.push_back(hidden_columns_[column_index_] ? std::max(*kind, CellKind::hidden_column) : *kind);
     return {};
   }
 
@@ -270,6 +357,11 @@ class Workbook::SheetReader : public XmlHandler {
   Workbook& workbook_;
   const SheetRowHandler& on_row_;
   bool is_finished_ = false;
+  std::bitset<column_count_max> hidden_columns_;
+  std::vector<CellRange> ranges_;
+  // Of the current conditional formatting.
+  std::string conditional_ranges_;
+  bool has_conditional_format_ = false;
   SheetRow row_;
   size_t row_size_ = 0;
   size_t next_column_index_ = 0;
@@ -278,7 +370,10 @@ class Workbook::SheetReader : public XmlHandler {
   std::string type_;
   size_t style_index_ = 0;
   std::string value_;
+  /// The cells that an array formula fills.
+  std::string array_range_;
   bool has_formula_ = false;
+  bool has_value_ = false;
 };
 
 Result<Workbook> Workbook::open_file(const std::filesystem::path& path) {
@@ -297,9 +392,13 @@ Status Workbook::load_parts() {
   relationships = read_relationships(archive_, *main_part_name);
   PROOFLEDGER_RETURN_IF_ERROR(relationships);
   const auto add_element = [&](const XmlElement& element) {
-    if (element.path == "/workbook/workbookPr") {
-      const std::string value = get_attribute(element, "date1904");
-      counts_days_from_1904_ = value == "1" || value == "true";
+    if (element.path == "/workbook/workbookPr") counts_days_from_1904_ = get_flag(element, "date1904");
+    if (element.path == "/workbook/calcPr") {
+      // Excel can keep calcOnSave="0" in the automatic mode, where it has no effect.
+      const bool is_manual =
+          element.find_attribute("calcMode") == "manual" && !get_flag(element, "calcOnSave", /*default_value=*/true);
+      has_computed_formulas_ = !get_flag(element, "fullCalcOnLoad") && !is_manual &&
+                               get_flag(element, "calcCompleted", /*default_value=*/true);
     }
     if (element.path != "/workbook/sheets/sheet") return false;
     const auto entry = relationships->find(std::string(element.find_prefixed_attribute("id").value_or("")));
@@ -310,7 +409,7 @@ Status Workbook::load_parts() {
   };
   PROOFLEDGER_RETURN_IF_ERROR(visit_elements(archive_, *main_part_name, add_element));
   if (const auto part_name = find_part_name(*relationships, "styles"))
-    PROOFLEDGER_RETURN_IF_ERROR(read_formats(archive_, *part_name, formats_));
+    PROOFLEDGER_RETURN_IF_ERROR(read_formats(archive_, *part_name, formats_, conditional_number_formats_));
   const auto strings_part_name = find_part_name(*relationships, "sharedStrings");
   // Some writers of inline strings name this part, and omit it.
   if (!strings_part_name || !archive_.has_part(*strings_part_name)) return {};
@@ -318,9 +417,9 @@ Status Workbook::load_parts() {
   return archive_.read_part(*strings_part_name, reader);
 }
 
-Status Workbook::read_rows(const WorkbookSheet& sheet, const SheetRowHandler& on_row) {
+Result<std::vector<CellRange>> Workbook::read_rows(const WorkbookSheet& sheet, const SheetRowHandler& on_row) {
   SheetReader reader(*this, on_row);
-  return archive_.read_part(sheet.part_name, reader);
+  return archive_.read_part(sheet.part_name, reader).map([&] { return std::move(reader).take_ranges(); });
 }
 
 std::string format_cell_name(size_t column_index, uint64_t row_number) {

@@ -22,6 +22,17 @@ struct SheetRow {
   std::vector<std::string> fields;
   /// One for each field.
   std::vector<CellKind> kinds;
+  /// Also by a filter or a collapsed group.
+  bool is_hidden = false;
+};
+
+/// Cells, empty ones included, that have a kind which SheetRow does not report. All bounds are inclusive.
+struct CellRange {
+  CellKind kind = CellKind::merged;
+  uint32_t first_row_number = 0;
+  uint32_t last_row_number = 0;
+  uint32_t first_column_index = 0;
+  uint32_t last_column_index = 0;
 };
 
 /// Returns false to stop reading.
@@ -43,7 +54,8 @@ class Workbook {
 
   /// Omits the sheets that are charts.
   const std::vector<WorkbookSheet>& get_sheets() const { return sheets_; }
-  Status read_rows(const WorkbookSheet& sheet, const SheetRowHandler& on_row);
+  /// Returns the ranges, most of which follow the rows in the file.
+  Result<std::vector<CellRange>> read_rows(const WorkbookSheet& sheet, const SheetRowHandler& on_row);
 
  private:
   class SheetReader;
@@ -56,7 +68,11 @@ class Workbook {
   SharedStrings strings_;
   /// By the style index of a cell.
   std::vector<NumberFormat> formats_;
+  /// By the index of a conditional style, whether it has a number format.
+  std::vector<bool> conditional_number_formats_;
   bool counts_days_from_1904_ = false;
+  /// Libraries store a placeholder for each formula, and ask the spreadsheet to compute them.
+  bool has_computed_formulas_ = true;
 };
 
 /// Returns the name of a cell, such as "C7". `column_index` starts at 0.

@@ -10,6 +10,7 @@
 #include "payout/ordered_pipeline.hpp"
 #include "payout/row_key.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "payout/unit_check.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
@@ -55,6 +56,11 @@ Result<PayoutLayout> plan_layout(const PayoutProfile& profile) {
                       .key_template = *key_template};
   CsvFormat& format = layout.format;
   std::ranges::copy(key_template->get_columns(), std::back_inserter(format.required));
+  // Such as a total whose label is in the recipient's column.
+  format.is_footer = [key_count = key_template->get_columns().size()](std::span<const std::string_view> fields) {
+    return std::ranges::all_of(fields.subspan(PayoutLayout::first_key_index, key_count), &std::string_view::empty) &&
+           !may_be_wallet(fields[PayoutLayout::recipient_index]);
+  };
   // A column that --column names must exist.
   const std::array roles{std::pair("reference", &layout.reference_index),
                          std::pair("currency", &layout.currency_index)};
@@ -208,13 +214,6 @@ class RowParser {
   AmountParser amount_parser_;
 };
 
-/// Returns true for a row such as a total whose label is in the recipient's column.
-bool has_no_id_or_wallet(const CsvRow& row, const PayoutLayout& layout) {
-  const auto key_fields = row.fields.subspan(PayoutLayout::first_key_index, layout.key_template.get_columns().size());
-  return std::ranges::all_of(key_fields, &std::string_view::empty) &&
-         !may_be_wallet(row.fields[PayoutLayout::recipient_index]);
-}
-
 class PayoutFileReader {
  public:
   PayoutFileReader(const PayoutFileOptions& options, const PayoutLayout& layout, RowErrors& errors)
@@ -233,13 +232,16 @@ class PayoutFileReader {
     PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
     if (!separator)
       return make_error(separator.error().code, "{} {}", errors_.get_path().string(), separator.error().message);
-    return check_control_values(*separator).map([&] { return std::move(file_); });
+    PROOFLEDGER_RETURN_IF_ERROR(check_control_values(*separator));
+    if (unit_error_) errors_.add_error(unit_error_->line_number, unit_error_->error);
+    return errors_.get_status().map([&] { return std::move(file_); });
   }
 
  private:
   Status read_table() {
     const auto add_record = [&](const CsvRecord& record) {
       if (record.kind == CsvRecordKind::skipped) add_skipped_line(record.line_number);
+      if (record.kind != CsvRecordKind::row) check_units(record);
     };
     Status status =
         read_csv_file(layout_.format, errors_, std::bind_front(&PayoutFileReader::add_row, this), add_record);
@@ -283,15 +285,28 @@ class PayoutFileReader {
     finish_row(transfer.line_number);
   }
 
+  /// The control values may come from the file itself, so they do not expose another unit.
+  void check_units(const CsvRecord& record) {
+    if (!options_.has_control_values || unit_error_) return;
+    const bool is_header = record.kind == CsvRecordKind::header;
+    if (is_header) header_.assign(record.fields.begin(), record.fields.end());
+    const bool names_columns = std::ranges::equal(record.fields, header_);
+    const std::string text = names_columns ? layout_.format.required[PayoutLayout::amount_index]
+                                           : fmt::to_string(fmt::join(record.fields, " "));
+    const std::optional<std::string> word = unit_check_.find_other_unit(text);
+    if (!word) return;
+    unit_error_ = {
+        record.line_number,
+        {"currency_mismatch",
+         fmt::format("{} may state another currency or unit than whole {}; if it does not, {}", quote_field(*word),
+                     get_currency_code(options_.currency), names_columns ? "rename the column" : "delete the line")}};
+  }
+
   void add_skipped_line(uint64_t line_number) {
     if (skipped_lines_.size() < listed_skipped_line_count_max) skipped_lines_.push_back(line_number);
   }
 
   Status add_row(const CsvRow& row) {
-    if (has_no_id_or_wallet(row, layout_)) {
-      add_skipped_line(row.line_number);
-      return {};
-    }
     for (const std::string_view field : row.fields) add_field(field);
     finish_row(row.line_number);
     return {};
@@ -365,6 +380,10 @@ class PayoutFileReader {
   DecimalSurvey survey_;
   RawChunk raw_;
   std::vector<uint64_t> skipped_lines_;
+  CsvFields header_;
+  UnitCheck unit_check_{options_.currency};
+  /// The first.
+  std::optional<RowError> unit_error_;
   OrderedPipeline<ParsedChunk> pipeline_{[this](const ParsedChunk& chunk) { add_chunk(chunk); }};
 };
 

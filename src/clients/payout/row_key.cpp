@@ -1,11 +1,11 @@
 #include "payout/row_key.hpp"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 
 #include "csv/number_format.hpp"
 #include "csv/spreadsheet_row.hpp"
 #include "ledger/payment_id.hpp"
+#include "payout/localized_date.hpp"
 
 namespace proofledger {
 namespace {
@@ -42,29 +42,6 @@ std::string_view remove_zero_fraction(std::string_view text) {
   const size_t offset = text.find_last_not_of('0');
   if (offset == std::string_view::npos || offset == 0 || offset + 1 == text.size() || text[offset] != '.') return text;
   return has_only_digits(text.substr(0, offset)) ? text.substr(0, offset) : text;
-}
-
-bool is_month_abbreviation(std::string_view text) {
-  constexpr std::array names{"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"};
-  return text.size() == 3 && std::ranges::any_of(names, [&](const char* name) { return boost::iequals(text, name); });
-}
-
-/// Returns true for 31.01.2027, 1/31/27, 2027/01/31, 2027-01-31 00:00, 31-Jan-27 and Jan-27, but not for 2027-01-31.
-bool is_localized_date(std::string_view text) {
-  // Has a letter for each part: "d" for up to two digits, "y" for four, and "m" for a month. Separators are kept.
-  std::string shape;
-  for (std::string_view rest = text; !rest.empty();) {
-    const std::string_view part = rest.substr(0, rest.find_first_of("./- :"));
-    const bool is_number = !part.empty() && has_only_digits(part) && (part.size() <= 2 || part.size() == 4);
-    if (!is_number && !is_month_abbreviation(part)) return false;
-    shape += !is_number ? 'm' : part.size() == 4 ? 'y' : 'd';
-    shape += rest.substr(part.size(), 1);
-    rest.remove_prefix(std::min(part.size() + 1, rest.size()));
-  }
-  if (shape == "y-d-d") return text.size() != std::string_view("2027-01-31").size();
-  constexpr std::array prefixes{"d.d.y", "d.d.d",  "d/d/y", "d/d/d", "d-d-y", "y/d/d",
-                                "y.d.d", "y-d-d ", "d-m",   "m-d",   "m-y"};
-  return std::ranges::any_of(prefixes, [&](const char* prefix) { return shape.starts_with(prefix); });
 }
 
 tl::unexpected<Error> make_key_error(std::string_view key, std::string_view cause) {
@@ -131,10 +108,6 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
     if (field.find('+') != std::string_view::npos && is_scientific_number(field))
       return make_field_error("is in scientific notation, which may have lost digits");
     if (is_error_value(field)) return make_field_error("is a spreadsheet's error value");
-    if (is_localized_date(field))
-      return make_field_error(
-          "is a date in a spreadsheet's format, so its id may have changed; write it as 2027-01-31 or 2027-01, as in "
-          "any earlier run");
     field = remove_zero_fraction(field);
     // A spreadsheet drops leading zeros, and the file must have the same ids afterwards.
     if (has_only_digits(field)) {
@@ -146,6 +119,10 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
     key.append(field).append(separator);
     if (index + 1 < columns_.size() && key.find(separator, field_offset) != field_offset + field.size())
       return make_field_error(fmt::format("contains the separator {} of --id", quote_field(separator)));
+    if (is_localized_date(fields[index]))
+      return make_field_error(
+          "is a date in a spreadsheet's format, so its id may have changed; write it as 2027-01-31 or 2027-01, as in "
+          "any earlier run. If it is no date, keep the id, and read more or less of it from the column with --id");
   }
   return check_row_key(key).map([&] { return std::move(key); });
 }

@@ -7,9 +7,13 @@
 namespace proofledger {
 namespace {
 
-/// Changes no value, unlike append_spreadsheet_row(): the copy must pay what the original states.
+/// The copy must pay what the original states, so only the text of a workbook that would become a formula changes.
 void append_fields(std::string& output, const CsvRecord& record) {
-  for (const std::string& field : record.fields) {
+  for (size_t index = 0; index < record.fields.size(); ++index) {
+    const bool is_number = !record.cell_kinds.empty() && record.cell_kinds[index] == CellKind::formatted_number &&
+                           record.fields[index].find(' ') == std::string::npos;
+    const std::string field =
+        record.cell_kinds.empty() || is_number ? record.fields[index] : escape_formulas(record.fields[index]);
     const bool needs_quotes = field.find_first_of(std::string{record.delimiter, '"', '\n'}) != std::string::npos;
     output += record.delimiter;
     if (needs_quotes) output += '"';
@@ -34,12 +38,18 @@ Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutP
   PROOFLEDGER_RETURN_IF_ERROR(check_prefix(prefix));
   const Result<std::map<std::string, std::string>> names = profile.parse_assignments();
   PROOFLEDGER_RETURN_IF_ERROR(names);
-  const CsvFormat format{.required = {names->at("recipient"), names->at("amount")},
-                         .ignores_all_other_columns = true,
-                         .controlled_key_index = 0,
-                         .encoding = profile.encoding,
-                         .amount_index = 1,
-                         .sheet_name = profile.sheet_name};
+  const auto get_column = [&](const std::string& role) { return names->contains(role) ? names->at(role) : role; };
+  const CsvFormat format{
+      .required = {names->at("recipient"), names->at("amount")},
+      .optional = {get_column("reference"), get_column("currency")},
+      .ignored = profile.ignored_columns,
+      .ignores_all_other_columns = true,
+      .copies_other_columns = true,
+      .controlled_key_index = 0,
+      .is_footer = [](std::span<const std::string_view> fields) { return !may_be_wallet(fields[0]); },
+      .encoding = profile.encoding,
+      .amount_index = 1,
+      .sheet_name = profile.sheet_name};
 
   // The copy is UTF-8, and the mark takes precedence over the profile's encoding.
   std::string output(profile.encoding.empty() ? "" : utf8_byte_order_mark);
@@ -54,8 +64,8 @@ Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutP
     }
     append_fields(output, record);
   };
-  const auto insert_id = [&](const CsvRow& row) {
-    if (may_be_wallet(row.fields[0])) output.insert(record_offset, prefix + std::to_string(++row_count));
+  const auto insert_id = [&](const CsvRow&) {
+    output.insert(record_offset, prefix + std::to_string(++row_count));
     return Status();
   };
   RowErrors errors(path, RowErrors::listed_count_max);

@@ -29,9 +29,10 @@ class AmountParser {
   AmountReading read_amount(std::string_view text, char decimal_separator) const;
   /// Fails with "currency_mismatch" unless the field of a currency column is empty, or the code or a symbol.
   Status check_currency(std::string_view field) const;
+  /// Returns true for the currency's code and its symbols.
+  bool names_currency(std::string_view text) const;
 
  private:
-  bool names_currency(std::string_view text) const;
   Result<std::string> extract_number(std::string_view text) const;
   Result<Amount> read_numeric_cell(std::string_view text) const;
 

@@ -55,7 +55,7 @@ Status write_booked_entries(BankStatementWriter& writer, const StatementFormatte
                             const Currency& currency, const StatementEntry& entry) {
   const OutcomePosition& position = entry.entry.position;
   size_t booked_count = 0;
-  for (const StatementRow& row : formatter.format_rows(entry)) {
+  for (const StatementRow& row : formatter.format_rows(entry, /*books_self_payment=*/true)) {
     for (const bool is_credit : {false, true}) {
       const std::string& amount = row[is_credit ? get_column_index("credit") : get_column_index("debit")];
       if (amount.empty()) continue;

@@ -201,17 +201,20 @@ Result<BankStatementHeader> make_camt_header(const StatementSource& source, cons
   const Result<uint64_t> first_time_ms =
       start_ms ? *start_ms : fetch_block_time(source.session, std::min(page.first_height, page.last_height));
   PROOFLEDGER_RETURN_IF_ERROR(first_time_ms);
-  return BankStatementHeader{
-      .version = version,
-      .message_id = generate_message_id(),
-      .statement_id = fmt::format("{}-{}-{}", source.query.account_id, page.first_height, page.last_height),
-      .creation_time = format_utc_time(get_unix_time_ms()),
-      .account_id = source.query.account_id,
-      .currency = source.session.state.currency,
-      .first_time = format_utc_time(std::min(*first_time_ms, *last_time_ms)),
-      .last_time = format_utc_time(*last_time_ms),
-      .opening_balance = page.opening_balance,
-      .closing_balance = page.closing_balance};
+  // Several periods can lie between two blocks.
+  const auto [first_bound, last_bound] = page.first_height > page.last_height
+                                             ? std::pair(*first_time_ms / 1000, *last_time_ms / 1000)
+                                             : std::pair(page.first_height, page.last_height);
+  return BankStatementHeader{.version = version,
+                             .message_id = generate_message_id(),
+                             .statement_id = fmt::format("{}-{}-{}", source.query.account_id, first_bound, last_bound),
+                             .creation_time = format_utc_time(get_unix_time_ms()),
+                             .account_id = source.query.account_id,
+                             .currency = source.session.state.currency,
+                             .first_time = format_utc_time(std::min(*first_time_ms, *last_time_ms)),
+                             .last_time = format_utc_time(*last_time_ms),
+                             .opening_balance = page.opening_balance,
+                             .closing_balance = page.closing_balance};
 }
 
 Result<CommandOutput> write_camt_statement(const StatementSource& source, const StatementOptions& options) {
@@ -284,6 +287,11 @@ Result<CommandOutput> run_statement(const StatementOptions& options, bool prints
   PROOFLEDGER_RETURN_IF_ERROR(from);
   const auto end = parse_bound(options.end_option, options.end);
   PROOFLEDGER_RETURN_IF_ERROR(end);
+  // The bound of an inclusive date is the start of the next day, where producers accept an empty period.
+  const bool ends_with_date = *end && (*end)->unit == RangeBound::Unit::time_ms && options.end_option != "--before" &&
+                              options.end.find('T') == std::string::npos;
+  if (ends_with_date && *from && (*from)->unit == (*end)->unit && (*from)->value == (*end)->value)
+    return make_error(usage_error_code, "--from {} is after {} {}", options.from, options.end_option, options.end);
   if (!options.csv_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.csv_file, {options.opening_proof_file}));
   if (!options.camt_file.empty()) {

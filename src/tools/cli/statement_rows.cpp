@@ -134,10 +134,12 @@ StatementRow StatementFormatter::format_net_row(const StatementEntry& entry, std
   return row;
 }
 
-std::vector<StatementRow> StatementFormatter::format_rows(const StatementEntry& entry) const {
+std::vector<StatementRow> StatementFormatter::format_rows(const StatementEntry& entry, bool books_self_payment) const {
   std::vector<Posting> postings = list_postings(entry.entry);
   const StatementRow net_row = format_net_row(entry, postings);
-  if (postings.size() <= 1) return {net_row};
+  const bool is_self_payment = postings.size() == 1 && postings.front().debited_account == account_id_ &&
+                               postings.front().credited_account == account_id_;
+  if (postings.size() <= 1 && !(books_self_payment && is_self_payment)) return {net_row};
   const auto is_own = [this](const Posting& posting) { return is_own_posting(posting); };
   if (std::ranges::any_of(postings, is_own)) std::erase_if(postings, std::not_fn(is_own));
   const bool is_applied = entry.entry.record.outcome == Outcome::applied;

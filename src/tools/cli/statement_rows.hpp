@@ -21,7 +21,8 @@ class StatementFormatter {
       : account_id_(account_id), currency_(currency), registry_(std::move(registry)) {}
 
   /// Returns a row for each posting of the wallet or, if it has none, as an issuer, for each of the transaction.
-  std::vector<StatementRow> format_rows(const StatementEntry& entry) const;
+  /// A single posting has only its net change, unless `books_self_payment` gives it both a debit and a credit.
+  std::vector<StatementRow> format_rows(const StatementEntry& entry, bool books_self_payment = false) const;
   /// Has the wallet's net change, and every posting of the transaction.
   boost::json::object format_json(const StatementEntry& entry) const;
 

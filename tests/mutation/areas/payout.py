@@ -33,6 +33,8 @@ MUTATIONS = [
              make_file_test("RefusesAUnitOrWalletThatNoKnownWordStates")),
     disable_condition("line-break-needs-control-values", READER, "is_multiline && !format_.controlled_key_index",
                       [Test("csv_tests", "CsvReader.RefusesWhatCouldBeMisread")]),
+    disable_condition("hidden-row-is-refused", READER, "row.is_hidden",
+                      [Test("payout_tests", "WorkbookTest.HiddenRowIsNeitherPaidNorSkipped")]),
     disable_condition("results-have-one-sender", "src/clients/payout/payout_results.cpp",
                       "*sender != file.options.sender", make_file_test("ResultsNameTheRowsOfOneSender")),
     Mutation("unrecorded-row-needs-resume", PLAN, "unrecorded_count_ == 0 || options_.resumes", "true",

@@ -1,0 +1,115 @@
+"""Workbooks of real writers are paid only where they show what is paid."""
+
+import datetime
+from pathlib import Path
+
+import openpyxl
+import xlsxwriter
+
+from harness import run_command
+from payout_case import PayoutTestCase, Row, read_csv
+
+# LibreOffice 7.4 wrote these, by `soffice --headless --convert-to xlsx`. Both have ROWS, with a title, formulas, dates,
+# a currency format and a merged totals row. A filter hides the second row of one.
+FIXTURES = Path(__file__).resolve().parents[1] / "fixtures" / "workbooks"
+HEADER = ["id", "recipient", "amount", "reference"]
+ROWS = [Row("INV-1", 1, 123450, "2027-01-31"), Row("INV-2", 2, 30, "2027-01-31")]
+CELLS = [[row.key, row.recipient, row.amount / 100, datetime.date(2027, 1, 31)] for row in ROWS]
+ACCOUNTING_FORMAT = '_("$"* #,##0.00_);_("$"* \\(#,##0.00\\);_("$"* "-"??_);_(@_)'
+
+
+class WorkbookWriterTest(PayoutTestCase):
+    def write_with_openpyxl(self, edit_sheet=lambda sheet: None):
+        workbook = openpyxl.Workbook()
+        sheet = workbook.active
+        for cells in [["Payroll in USD"], HEADER, *CELLS, ["Total", None, "=SUM(C3:C4)"]]:
+            sheet.append(cells)
+        for cell_range in "A1:D1", "A5:B5":
+            sheet.merge_cells(cell_range)
+        sheet["C3"].number_format = ACCOUNTING_FORMAT
+        sheet["C4"].number_format = "#,##0.00"
+        edit_sheet(sheet)
+        workbook.save(self.get_path("openpyxl.xlsx"))
+        return self.get_path("openpyxl.xlsx")
+
+    def write_with_xlsxwriter(self, edit_sheet=lambda workbook, sheet: None):
+        with xlsxwriter.Workbook(self.get_path("xlsxwriter.xlsx"), {"default_date_format": "yyyy-mm-dd"}) as workbook:
+            sheet = workbook.add_worksheet()
+            sheet.merge_range("A1:D1", "Payroll", workbook.add_format())
+            for index, cells in enumerate([HEADER, *CELLS, [None, "Total", "=SUM(C3:C4)"]], 1):
+                sheet.write_row(index, 0, cells)
+            sheet.set_column("C:C", 14, workbook.add_format({"num_format": 44}))
+            sheet.autofilter("A2:D4")
+            sheet.conditional_format("C3:C4", {"type": "no_blanks", "format": workbook.add_format({"bold": True})})
+            edit_sheet(workbook, sheet)
+        return self.get_path("xlsxwriter.xlsx")
+
+    def pay_workbook(self, path, expected_exit_code=0):
+        return self.cluster.run_command("payout", path, "--from", self.sender, currency="USD", count=2, total="1234.80",
+                                        plain_ids=True, results=self.results_file,
+                                        expected_exit_code=expected_exit_code)
+
+    def assert_refused(self, path, message_part):
+        with self.subTest(message_part):
+            self.assert_error(self.pay_workbook(path, 1), "xlsx_invalid", message_part)
+
+    def test_ordinary_workbooks_have_the_same_payments(self):
+        self.pay_workbook(FIXTURES / "libreoffice.xlsx")
+        for path in self.write_with_openpyxl(), self.write_with_xlsxwriter():
+            self.assertTrue(self.pay_workbook(path)["is_already_paid"])
+        self.assertTrue(self.run_payout(ROWS)["is_already_paid"])
+        self.assert_paid_exactly(ROWS)
+
+    def test_cells_that_may_show_something_else_are_refused(self):
+        for edit_sheet, message_part in [
+            (lambda sheet: sheet.merge_cells("D3:D4"), "reference in cell D3 is merged"),
+            (lambda sheet: sheet.merge_cells("B3:B4"), "recipient in cell B3 is merged"),
+            (lambda sheet: sheet.row_dimensions.group(4, hidden=True), "line 4: the row is hidden"),
+            (lambda sheet: setattr(sheet.column_dimensions["B"], "hidden", True), "B3 is in a hidden column"),
+            (lambda sheet: setattr(sheet["A3"], "number_format", '"X-"@'), "A3 has a number format"),
+            (lambda sheet: setattr(sheet["C3"], "number_format", "#,##0"), "C3 is a fraction with more decimals"),
+            (lambda sheet: sheet.cell(4, 2, "=1+1"), "B4 is a formula"),
+        ]:
+            self.assert_refused(self.write_with_openpyxl(edit_sheet), message_part)
+        for edit_sheet, message_part in [
+            (lambda _, sheet: sheet.write("B3", "=0+1"), "B3 is a formula"),
+            (lambda _, sheet: sheet.set_row(3, 0), "line 4: the row is hidden"),
+            (lambda workbook, sheet: sheet.conditional_format(
+                "C4:C9", {"type": "no_blanks", "format": workbook.add_format({"num_format": "0,"})}),
+             "C4 has a conditional number format"),
+        ]:
+            self.assert_refused(self.write_with_xlsxwriter(edit_sheet), message_part)
+        self.assert_refused(FIXTURES / "libreoffice-filtered.xlsx", "line 4: the row is hidden or filtered")
+        self.assert_paid_exactly([])
+
+    def test_legs_and_openings_have_the_same_rules(self):
+        public_key = run_command("key", "create", self.get_path("owner.key"))["public_key"]
+        path = self.get_path("table.xlsx")
+        for rows, arguments in [
+            ([["sender", "recipient", "amount"], [self.sender, "=0+1", 5]], ["transfer", "--legs", path]),
+            ([["public_key", "id"], [public_key, '="a"']],
+             ["wallet", "open-file", path, "--registrar", 0, "--id", "customer-{id}", "--results", self.results_file]),
+        ]:
+            with xlsxwriter.Workbook(path) as workbook:
+                sheet = workbook.add_worksheet()
+                for index, cells in enumerate(rows):
+                    sheet.write_row(index, 0, cells)
+            self.assert_error(self.cluster.run_command(*arguments, expected_exit_code=1), "xlsx_invalid",
+                              "B2 is a formula")
+        self.assert_paid_exactly([])
+
+    def test_numbered_copy_has_no_formula_and_no_lost_value(self):
+        def number_rows(note, expected_exit_code=0):
+            def edit_sheet(_, sheet):
+                sheet.write("A2", "Name")
+                sheet.write_string("A3", "=1+1")
+                sheet.write("A4", note)
+
+            return run_command("payout", "add-ids", self.write_with_xlsxwriter(edit_sheet), prefix="a-",
+                               expected_exit_code=expected_exit_code)
+
+        copy = self.get_path("copy.csv")
+        copy.write_text(number_rows(-5)["text"].partition("\n")[2])
+        self.assertEqual([(row["id"], row["Name"]) for row in read_csv(copy)[:2]], [("a-1", "'=1+1"), ("a-2", "-5")])
+        self.assert_error(number_rows("=B1", 1), "xlsx_invalid", "A4 is a formula")
+        self.assert_error(number_rows(2.1e26, 1), "xlsx_invalid", "A4 has over 15 digits")
