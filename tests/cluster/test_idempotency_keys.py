@@ -168,6 +168,25 @@ class IdempotencyKeyTest(KeyCase):
         text = Command("transaction", "review", path, cluster=self.cluster.directory).wait_for_text()
         self.assertNotIn("All wallets have signed.", text.splitlines())
 
+    def test_review_shows_the_whole_key_the_cosigners_and_the_terms_of_a_reservation(self):
+        def review_draft(*arguments):
+            path, review = self.create_draft(*arguments)
+            lines = Command("transaction", "review", path, cluster=self.cluster.directory).wait_for_text().splitlines()
+            return review, lines
+
+        long_key = 254 * "k" + "7"
+        for key, expected_text in (long_key, long_key), ("spaced ", '"spaced "'):
+            self.assertIn(f"idempotency_key: {expected_text}", review_draft(*self.make_transfer(38, 1, key))[1])
+        review, lines = review_draft(*self.make_exchange(38, "reviewed"))
+        self.assertIn(f"Cosigner: wallet 38, with attempt 0 of its payment id {review['cosigners'][0]['payment_id']}",
+                      lines)
+        self.assertIn("generation: 0", lines)
+        _, lines = review_draft("reservation", "create", "--from", 38, "--to", 39, "--amount", 1050, "--valid-for", 60,
+                                "--idempotency-key", "reserved")
+        self.assertIn("operation.amount: 105000 minor units", lines)
+        self.assertIn("- reserves 1050.00 USD of wallet 38 for wallet 39, which wallet 38 may capture or void for "
+                      "60000 ms", lines)
+
     def test_statement_lists_every_posting_with_its_currency(self):
         self.run_command(*self.make_legs([(40, 41, "1000.00"), (41, 42, "998.50")]))
         path = self.create_path("csv")

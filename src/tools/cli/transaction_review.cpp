@@ -34,20 +34,54 @@ Result<std::optional<Currency>> find_posting_currency(const Posting& posting, co
   return std::nullopt;
 }
 
-Result<std::string> describe_posting(const Posting& posting, const WalletConnection* connection) {
+Result<std::string> describe_amount(const Posting& posting, const WalletConnection* connection) {
   const Result<std::optional<Currency>> result =
       connection != nullptr ? find_posting_currency(posting, *connection) : std::nullopt;
   PROOFLEDGER_RETURN_IF_ERROR(result);
-  std::string amount = fmt::format("{} minor units", posting.amount);
-  if (const std::optional<Currency>& currency = *result) {
-    amount = fmt::format("{} {}", format_amount(posting.amount, currency->decimal_count), get_currency_code(*currency));
-  } else if (posting.currency != CurrencyCode()) {
-    amount += " of " + escape_field(get_currency_code({posting.currency}));
+  if (const std::optional<Currency>& currency = *result)
+    return fmt::format("{} {}", format_amount(posting.amount, currency->decimal_count), get_currency_code(*currency));
+  return fmt::format(
+      "{} minor units{}", posting.amount,
+      posting.currency == CurrencyCode() ? "" : " of " + escape_field(get_currency_code({posting.currency})));
+}
+
+/// Returns the terms of the reservation that `transaction` creates or resolves, if any. They are no posting.
+Result<std::optional<std::string>> describe_reservation(const Transaction& transaction,
+                                                        const WalletConnection* connection) {
+  const std::optional<Reservation> terms = find_reservation(transaction);
+  if (!terms) return std::nullopt;
+  const Result<std::string> amount =
+      describe_amount({.amount = terms->amount, .currency = terms->currency}, connection);
+  PROOFLEDGER_RETURN_IF_ERROR(amount);
+  const std::string text = fmt::format("{} of wallet {} for wallet {}", *amount, terms->payer, terms->recipient);
+  const auto* reserve = find_kind<Reserve>(transaction.operation);
+  if (reserve == nullptr) return "ends the reservation of " + text;
+  return fmt::format("reserves {}, which wallet {} may capture or void for {} ms", text, terms->resolver,
+                     reserve->valid_for_ms);
+}
+
+/// Escapes `key`, so that it cannot pass for a further line or another key.
+std::string format_key(const std::string& key) {
+  const std::string quoted = fmt::format("{:?}", key);
+  return key.starts_with(' ') || key.ends_with(' ') ? quoted : quoted.substr(1, quoted.size() - 2);
+}
+
+/// Gives each amount in the members of an operation its unit.
+void label_amounts(boost::json::object& members) {
+  for (auto& member : members) {
+    boost::json::value& value = member.value();
+    if (value.is_object()) label_amounts(value.get_object());
+    if (member.key() == "amount") value.as_string().append(" minor units");
   }
+}
+
+Result<std::string> describe_posting(const Posting& posting, const WalletConnection* connection) {
+  const Result<std::string> amount = describe_amount(posting, connection);
+  PROOFLEDGER_RETURN_IF_ERROR(amount);
   const auto format_party = [](const std::optional<AccountId>& account_id) {
     return account_id ? fmt::format("wallet {}", *account_id) : "the issuer";
   };
-  return fmt::format("{} from {} to {}", amount, format_party(posting.debited_account),
+  return fmt::format("{} from {} to {}", *amount, format_party(posting.debited_account),
                      format_party(posting.credited_account));
 }
 
@@ -81,20 +115,29 @@ Result<CommandOutput> review_transaction(const TransactionDraft& draft, const Wa
   const Transaction& transaction = draft.transaction;
   CommandOutput output{.json = {{"digest", format_hex(draft.compute_digest())}, {"sender", transaction.sender}}};
   if (transaction.payment) {
-    output.json["idempotency_key"] = escape_field(draft.idempotency_key.value());
+    output.json["idempotency_key"] = draft.idempotency_key.value();
     output.json["attempt"] = transaction.payment->attempt;
   } else {
     output.json["nonce"] = std::to_string(transaction.nonce);
   }
+  if (transaction.format != TransactionFormat::version_1)
+    output.json["generation"] = std::to_string(transaction.generation);
   output.json["expiry_height"] = std::to_string(transaction.expiry_height);
   if (transaction.expiry_time_ms != 0) output.json["expiry_time"] = format_utc_time(transaction.expiry_time_ms);
   output.json["operation"] = to_json(replace_cosignatures(transaction.operation, {}));
   boost::json::object& operation = output.json["operation"].as_object();
   operation.erase("cosignatures");
   operation.erase("legs");
-  output.text = format_members(output.json);
-  // Only the text needs the escapes, with which a counterparty's key cannot pass for a further line.
-  if (draft.idempotency_key) output.json["idempotency_key"] = *draft.idempotency_key;
+  boost::json::object members = output.json;
+  if (draft.idempotency_key) members["idempotency_key"] = format_key(*draft.idempotency_key);
+  label_amounts(members);
+  output.text = format_members(members);
+  const Result<std::optional<std::string>> reservation = describe_reservation(transaction, connection);
+  PROOFLEDGER_RETURN_IF_ERROR(reservation);
+  if (const std::optional<std::string>& text = *reservation) {
+    output.text += fmt::format("- {}\n", *text);
+    output.json["reservation"] = *text;
+  }
 
   std::vector<Posting> postings;
   visit_postings(transaction.sender, transaction.operation,
@@ -108,6 +151,18 @@ Result<CommandOutput> review_transaction(const TransactionDraft& draft, const Wa
   }
   for (const std::string& line : describe_control_change(transaction.sender, transaction.operation))
     output.text += fmt::format("- {}\n", line);
+  boost::json::array cosigners;
+  for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) {
+    boost::json::object cosigner{{"wallet", cosignature.account_id}};
+    output.text += fmt::format("Cosigner: wallet {}", cosignature.account_id);
+    if (const std::optional<PaymentAttempt>& payment = cosignature.payment) {
+      cosigner.insert({{"payment_id", format_hex(payment->id)}, {"attempt", payment->attempt}});
+      output.text += fmt::format(", with attempt {} of its payment id {}", payment->attempt, format_hex(payment->id));
+    }
+    output.text += '\n';
+    cosigners.push_back(std::move(cosigner));
+  }
+  output.json["cosigners"] = std::move(cosigners);
   boost::json::array& approvals = output.json["approvals"].emplace_array();
   for (const Approval& approval : get_approvals(transaction)) {
     const std::string key = format_public_key(approval.public_key);
