@@ -1,8 +1,10 @@
 """No command destroys a file that it cannot write again."""
 
 import json
+import os
 import resource
 import subprocess
+from unittest import mock
 
 from harness import BIN_DIRECTORY, SMALL_CLUSTER, ClusterTestCase, run_command, write_csv
 
@@ -31,6 +33,17 @@ class OutputFileTest(ClusterTestCase):
                 with path.open(mode) as file:
                     subprocess.run(arguments, check=True, stdout=file)
                 self.assertEqual(path.read_text().splitlines()[:len(earlier_lines) + 2], earlier_lines + rows)
+
+    def test_existing_empty_file_is_synced(self):
+        path = self.get_path("unsynced") / "statement.csv"
+        path.parent.mkdir()
+        for name in path, path.with_name("disk-full"):
+            name.touch()
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
+                             PROOFLEDGER_DISK_FULL_FILE="disk-full"):
+            output = self.cluster.run_command("wallet", "statement", wallet=41, csv=path, expected_exit_code=1)
+        self.assert_error(output, "file_unwritable")
+        self.assertEqual(path.read_text(), "")
 
     def test_inherited_descriptor_keeps_its_earlier_content(self):
         path = self.get_path("log.txt")

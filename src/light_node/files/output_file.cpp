@@ -45,6 +45,14 @@ Status write_atomically(const fs::path& target, const ContentWriter& write_conte
   return status;
 }
 
+Status sync_file(const fs::path& path) {
+  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  if (descriptor < 0) return make_write_error(path);
+  Status status = ::fdatasync(descriptor) == 0 ? Status() : make_write_error(path);
+  ::close(descriptor);
+  return status;
+}
+
 fs::file_status read_status(const fs::path& path) {
   std::error_code ignored_error;
   return fs::status(path, ignored_error);
@@ -104,6 +112,7 @@ Status write_output_file(const fs::path& path, const ContentWriter& write_conten
   const fs::file_status status = read_status(path);
   if (fs::is_other(status) || is_empty_file(path)) {
     Status write_status = write_stream(std::ofstream(path, std::ios::binary), path, write_content);
+    if (write_status && fs::is_regular_file(status)) write_status = sync_file(path);
     // A part of the content must not pass for the whole.
     std::error_code ignored_error;
     if (!write_status) fs::resize_file(path, 0, ignored_error);
