@@ -162,7 +162,8 @@ class UpgradeCheck(ClusterTestCase):
         for path, outcome in self.receipts.items():
             # The stream has the outcome of a cancellation, and the commands that of the nonce which it cancels.
             expected = "cancelled" if outcome["operation"]["kind"] == "cancel_nonces" else outcome["outcome"]
-            self.assertEqual(self.cluster.verify_receipt(path)["outcome"], expected)
+            exit_code = 0 if expected in ("applied", "unchanged") else 1
+            self.assertEqual(self.cluster.verify_receipt(path, expected_exit_code=exit_code)["outcome"], expected)
             status = self.cluster.run_command("wallet", "status", wallet=outcome["sender"], nonce=outcome["nonce"])
             self.assertEqual((status["height"], status["outcome"]), (outcome["height"], expected))
 

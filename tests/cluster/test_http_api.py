@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_responses, make_payment, make_transfer,
                         sign_transactions)
-from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, ClusterTestCase, wait_until
+from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, ClusterTestCase, Command, wait_until
 
 # This cluster prunes nothing. test_retention.py requests a pruned header.
 # It has no next release either. test_upgrade_faults.py gets those responses of startStandby.
@@ -52,7 +52,8 @@ class HttpApiTest(ClusterTestCase):
     def verify_receipt(self, receipt):
         path = self.get_path("receipt.json")
         path.write_text(json.dumps({"format_version": 1, **receipt}))
-        self.cluster.verify_receipt(path)
+        verified = Command("receipt", "verify", path, "--json", genesis=self.cluster.genesis_file).wait_for_result()
+        self.assertEqual((verified["status"], verified["ok"]), ("final", verified["outcome"] == "applied"))
 
     def read_stream(self, cursor, node, **parameters):
         outcomes = []

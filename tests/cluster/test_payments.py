@@ -85,7 +85,17 @@ class PaymentTest(ClusterTestCase):
         receipt_file = self.get_path("failure.json")
         payment = self.cluster.transfer(50, 51, "1000000.01", receipt=receipt_file, expected_exit_code=1)
         self.assertEqual((payment["status"], payment["outcome"]), ("final", "insufficient_funds"))
-        self.assertEqual(self.cluster.verify_receipt(receipt_file)["outcome"], "insufficient_funds")
+        for options in {}, {"online": True}:
+            verified = self.cluster.verify_receipt(receipt_file, expected_exit_code=1, **options)
+            self.assertEqual((verified["status"], verified["outcome"]), ("final", "insufficient_funds"))
+            self.assert_error(verified, "insufficient_funds")
+
+    def test_file_of_too_many_values_is_refused_before_it_is_parsed(self):
+        path = self.get_path("values.json")
+        path.write_text('{"format_version": 1, "values": [' + "0," * 5_000_000 + "0]}")
+        for command in ("receipt", "verify"), ("transaction", "review"):
+            self.assert_error(self.cluster.run_command(*command, path, expected_exit_code=1), "json_invalid",
+                              "more than 4194304 JSON values")
 
     def test_commands_work_from_explicit_files_and_endpoints(self):
         producers = json.loads(self.cluster.genesis_file.read_text())["membership"]["producers"]

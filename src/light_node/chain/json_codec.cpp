@@ -56,6 +56,11 @@ std::string format_versioned_json(uint32_t format_version, const json::value& js
 }
 
 Result<json::value> parse_versioned_json(uint32_t format_version, std::string_view text) {
+  // A parsed value takes about 50 bytes, and its text as few as 2. Each but the first follows one of these characters.
+  constexpr ptrdiff_t value_count_max = 1 << 22;
+  if (std::ranges::count_if(text, [](char symbol) { return symbol == ',' || symbol == '[' || symbol == '{'; }) >
+      value_count_max)
+    return make_error("json_invalid", "the text has more than {} JSON values", value_count_max);
   auto value = parse_json(text);
   PROOFLEDGER_RETURN_IF_ERROR(value);
   if (!value->is_object()) return make_json_error("the document", *value, "an object");
