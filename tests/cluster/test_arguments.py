@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, run_command
+from harness import BIN_DIRECTORY, SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, run_command
 
 
 def run_program(arguments):
@@ -84,6 +84,54 @@ class SubcommandTest(ClusterTestCase):
         self.assertEqual([result.args[1:] for result in results
                           if result.returncode != 2 or not re.search(message, result.stderr)], [])
         self.assertGreater(sum("would run" in result.stderr for result in results), 70)
+
+
+class IneffectiveOptionTest(ClusterTestCase):
+    shared_cluster_options = SMALL_CLUSTER
+
+    def test_option_without_an_effect_is_refused(self):
+        key_file, path = self.get_path("other.key"), self.get_path("absent.json")
+        key = run_command("key", "create", key_file)["public_key"]
+        seed_file, directory = self.cluster.directory / "wallet-seed.key", self.cluster.directory
+        signing = ["transaction", "sign", path, "--wallet", 1, "--offline", "--idempotency-key", "a"]
+        for *arguments, option, value in [
+                [*signing, "--min-height", 5], [*signing, "--timeout", 5], [*signing[:-2], "--retry-failed", "--json"],
+                ["transaction", "review", path, "--offline", "--checkpoint", "0:" + 64 * "0"],
+                ["membership", "show", "--initial", "--min-height", 5],
+                ["membership", "draft", path, "--default-stake", 5],
+                ["transfer", "--from", 1, "--to", 2, "--amount", 1, "--draft", path, "--key-file", key_file],
+                ["wallet", "enable-ids", "--wallet", 1, "--key-file", key_file, "--wallet-seed-file", seed_file],
+                ["wallet", "enable-entry-count", "--wallet", 1, "--reference", "a"],
+                ["wallet", "recovery", "remove", "--wallet", 1, "--reference", "a"],
+                ["wallet", "signers", "remove", "--wallet", 1, "--public-key", key, "--reference", "a"],
+                ["wallet", "import", "--wallet", 1, "--dry-run", "--encoding", "windows-1252"],
+                ["token", "list", "--token-file", path], ["token", "publish", "--min-height", 5],
+                ["restore", directory, "--verify-only", "--node", "producer-0"],
+                ["audit", "--skip-validators", "--validator-sample", 1], ["diagnose", "--ca-file", path],
+                ["export", "balances", "--data-directory", directory, "--token-file", path],
+                ["cluster", "add", "prover", "--stake", 5]]:
+            with self.subTest(arguments=arguments, option=option):
+                output = self.cluster.run_command(*arguments, option, value, expected_exit_code=2)
+                self.assert_error(output, "usage_invalid", "--" if arguments[0] == "restore" else option)
+        output = self.cluster.verify_receipt(path, timeout=5, expected_exit_code=2)
+        self.assert_error(output, "usage_invalid", "--timeout")
+
+    def test_key_file_that_signs_nothing_is_refused(self):
+        key_file = self.get_path("unused.key")
+        run_command("key", "create", key_file)
+        output = self.cluster.run_command("wallet", "enable-entry-count", wallet=3, key_file=key_file,
+                                          expected_exit_code=1)
+        self.assert_error(output, "wrong_key", "would sign nothing")
+
+    def test_every_read_below_min_height_fails(self):
+        receipt_file = self.get_path("receipt.json")
+        self.cluster.transfer(4, 5, "1.00", receipt=receipt_file)
+        commands = [self.cluster.start_command(*arguments, min_height=10**12) for arguments in (
+            ["audit"], ["export", "balances"], ["receipt", "verify", receipt_file], ["membership", "show"],
+            ["registry", "show"], ["wallet", "balance", "--wallet", 4], ["wallet", "statement", "--wallet", 4],
+            ["membership", "draft", self.get_path("change.json"), "--withdraw"],
+            ["registry", "draft", self.get_path("registry.json"), "--add-issuer", "USD:4"])]
+        self.assertEqual([command.arguments[1:3] for command in commands if command.wait_for_result()["ok"]], [])
 
 
 class InputFileTest(ClusterTestCase):

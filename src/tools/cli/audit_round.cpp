@@ -102,6 +102,8 @@ Result<AuditRound> plan_audit_round(const AuditOptions& given_options, bool is_a
                       options->validator_urls.size());
   }
   Height last_height = std::max(*holder_height, reports.get_highest_height());
+  if (const Height height_min = options->connection.read_height_min; is_audit && last_height < height_min)
+    return make_error("not_ready", "the final height is {}, expected --min-height {}", last_height, height_min);
   if (!is_audit) {
     const Result<Height> current_height = fetch_current_height(*chain, *client_options);
     PROOFLEDGER_RETURN_IF_ERROR(current_height);

@@ -19,6 +19,9 @@ struct LocalChangeOptions {
 };
 
 Result<CommandOutput> run_change(const LocalChangeOptions& options, bool is_addition) {
+  if (const NodeAddition& addition = options.addition;
+      addition.role != "validator" && (addition.is_relay || addition.stake != 1))
+    return make_error(usage_error_code, "--stake and --relay are for the role validator, got {}", addition.role);
   auto cluster = load_cluster(options.sender.connection.cluster_directory);
   PROOFLEDGER_RETURN_IF_ERROR(cluster);
   // Two changes of one epoch would take the same vacant slot. Their steps lock the cluster directory itself.

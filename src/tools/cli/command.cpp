@@ -7,6 +7,7 @@
 
 #include "base/version.hpp"
 #include "cli/json_text.hpp"
+#include "cli/option_relations.hpp"
 #include "files/permissions.hpp"
 #include "node/argument_parsing.hpp"
 
@@ -78,6 +79,7 @@ CLI::App& CommandLine::add_command(CLI::App& parent, const std::string& name, co
 
 int CommandLine::run(int argument_count, const char* const* arguments) {
   restrict_new_files_to_owner();
+  add_option_relations(root_);
   // The flag is detected apart from the parser, so that it also applies to the parser's own errors.
   prints_json_ = std::ranges::any_of(std::span(arguments, argument_count),
                                      [](std::string_view argument) { return argument == json_flag; });

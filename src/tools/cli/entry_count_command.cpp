@@ -15,7 +15,7 @@ void add_entry_count_command(CommandLine& command_line, CLI::App& wallet_group) 
       "Let statements of a wallet be proven complete; clients before version 0.3.0 can then no longer verify it",
       run_command);
   add_wallet_options(command, options->wallet);
-  add_operation_options(command, *options);
+  add_control_operation_options(command, *options);
 }
 
 }  // namespace proofledger

@@ -58,7 +58,7 @@ void add_key_recovery_commands(CommandLine& command_line, CLI::App& wallet_group
   const auto add_command = [&](const char* name, const char* description, const auto& run) -> CLI::App& {
     CLI::App& command = command_line.add_command(group, name, description, [options, run] { return run(*options); });
     add_wallet_options(command, options->operation.wallet);
-    add_operation_options(command, options->operation);
+    add_control_operation_options(command, options->operation);
     return command;
   };
   const auto add_sender_option = [&](CLI::App& command, const char* description) {

@@ -45,6 +45,7 @@ Result<std::unique_ptr<Client>> connect_client(const ConnectionOptions& connecti
     return Client::create(*chain, options);
   });
   PROOFLEDGER_RETURN_IF_ERROR(client);
+  if (connection.read_height_min != 0) PROOFLEDGER_RETURN_IF_ERROR((*client)->prove_registry());
   PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(**client, load_endpoint_options(connection)));
   return client;
 }

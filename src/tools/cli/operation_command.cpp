@@ -197,6 +197,16 @@ class OperationRun {
       PROOFLEDGER_RETURN_IF_ERROR(seed);
       key_seeds.emplace(account_id, *seed);
     }
+    for (const std::filesystem::path& path : options_.key_files) {
+      const Result<KeySeed> seed = read_key_file(path);
+      PROOFLEDGER_RETURN_IF_ERROR(seed);
+      if (std::ranges::count(key_seeds, *seed, &KeySeeds::value_type::second) != 0) continue;
+      return make_error(
+          "wrong_key",
+          "--key-file {} would sign nothing: it is not the key of wallet {}. A wallet signs with one key; "
+          "further signers approve a --draft",
+          path.string(), fmt::join(list_signers(), " or "));
+    }
     return key_seeds;
   }
 

@@ -31,6 +31,8 @@ struct LegsOptions {
 void add_identity_options(CLI::App& command, OperationOptions& options);
 /// Also adds --key-file, --wallet-seed-file, --cosigner, --reference, --receipt, --draft and --valid-for.
 void add_operation_options(CLI::App& command, OperationOptions& options);
+/// The same for an operation that has neither a reference nor cosigners.
+void add_control_operation_options(CLI::App& command, OperationOptions& options);
 
 /// Returns zeros without --reference.
 Result<ClientReference> parse_reference_option(const OperationOptions& options);

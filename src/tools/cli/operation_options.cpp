@@ -74,6 +74,11 @@ void add_operation_options(CLI::App& command, OperationOptions& options) {
       ->type_name("SECONDS");
 }
 
+void add_control_operation_options(CLI::App& command, OperationOptions& options) {
+  add_operation_options(command, options);
+  for (const char* name : {"--reference", "--cosigner"}) command.remove_option(command.get_option(name));
+}
+
 Result<ClientReference> parse_reference_option(const OperationOptions& options) {
   return options.reference ? require_valid_option("--reference", encode_reference(*options.reference))
                            : ClientReference();

@@ -220,9 +220,15 @@ void add_issue_options(CLI::App& command, TokenOptions& options) {
 void add_token_commands(CommandLine& command_line) {
   const auto options = std::make_shared<TokenOptions>();
   CLI::App& group = command_line.add_group("token", "Manage API tokens; producers follow changes without a restart");
-  const auto add_command = [&](const std::string& name, const std::string& description, auto run) -> CLI::App& {
+  const auto add_command = [&](const std::string& name, const std::string& description, auto run,
+                               bool connects = true) -> CLI::App& {
     CLI::App& command = command_line.add_command(group, name, description, [options, run] { return run(*options); });
     add_connection_options(command, options->connection);
+    // A publication reads no state.
+    command.remove_option(command.get_option("--min-height"));
+    for (const char* option_name : {"--genesis", "--endpoints", "--token-file", "--checkpoint"}) {
+      if (!connects) command.remove_option(command.get_option(option_name));
+    }
     command.add_option("--registry", options->registry_file, "The producers' token_registry_file")->type_name("FILE");
     return command;
   };
@@ -230,9 +236,10 @@ void add_token_commands(CommandLine& command_line) {
   add_command("revoke", "Remove a token, and end its sessions", run_revoke)
       .add_option("id", options->token_id, "The token_id that issue and list print")
       ->required();
-  add_command("seal", "Sign the registry, so that nodes take its later versions from each other", run_seal);
+  add_command("seal", "Sign the registry, so that nodes take its later versions from each other", run_seal,
+              /*connects=*/false);
   add_command("publish", "Send a sealed registry to the holders", run_publish);
-  add_command("list", "Print the ids, scopes and quotas of the tokens", run_list);
+  add_command("list", "Print the ids, scopes and quotas of the tokens", run_list, /*connects=*/false);
 }
 
 }  // namespace proofledger

@@ -106,7 +106,9 @@ Status check_signer_identity(const DraftOptions& options, const TransactionDraft
   const bool has_counterparty = !get_cosignatures(transaction.operation).empty();
   if (key || options.expected_nonce || (options.omits_key && !is_sender) ||
       (!has_counterparty && (transaction.payment || !is_deal(transaction.sender, transaction.operation)))) {
-    return {};
+    if (!options.omits_key || !is_sender || !transaction.payment) return {};
+    return make_error("draft_mismatch", "--without-idempotency-key: the draft has a key of wallet {}",
+                      transaction.sender);
   }
   return make_error(
       "possible_duplicate",

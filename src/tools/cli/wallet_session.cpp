@@ -51,6 +51,7 @@ void add_signing_options(CLI::App& command, WalletOptions& options) {
   command.add_option("--key-file", options.key_file, "The signer's key, instead of a development key")
       ->type_name("FILE");
   add_wallet_seed_option(command, options.connection);
+  command.get_option("--wallet-seed-file")->excludes("--key-file");
 }
 
 Result<KeySeed> load_wallet_key(const WalletOptions& options) {

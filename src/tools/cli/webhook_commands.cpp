@@ -21,6 +21,8 @@ struct WebhookOptions {
 Result<CommandOutput> run_delivery(WebhookOptions options, bool has_wallet) {
   if (!has_wallet && !options.follows_all_wallets)
     return make_error(usage_error_code, "either --wallet or --all-wallets is required");
+  if (!options.endpoint.ca_file.empty() && options.endpoint.url.starts_with("http://"))
+    return make_error(usage_error_code, "--receiver-ca-file needs an https:// --url");
   if (has_wallet) options.delivery.account_id = options.wallet.account_id;
   options.delivery.log_line = print_progress;
   options.endpoint.request_timeout = options.request_timeout_seconds * 1s;
