@@ -223,7 +223,10 @@ groups:
 
       - alert: ProofledgerProducersUnreachable
         # Without it, the loss of all producers would silence every alert above that is about the whole ledger.
-        expr: count by (job) (up{job=~"proofledger.*"}) unless count by (job) (proofledger_finality_age_seconds)
+        # A job that scrapes /metrics/validators has no such series.
+        expr: >-
+          count by (job) (up{job=~"proofledger.*", job!~".*-validators"})
+          unless count by (job) (proofledger_finality_age_seconds)
         for: 15s
         labels: {severity: critical}
         annotations:

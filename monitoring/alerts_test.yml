@@ -295,6 +295,18 @@ tests:
               summary: No running producer answers.
       - {alertname: ProofledgerProducersUnreachable, eval_time: 6m}
 
+  # The second job of prometheus.yml has no series about the ledger.
+  - interval: 1m
+    input_series:
+      - series: up{job="proofledger", instance="a"}
+        values: 1x5
+      - series: up{job="proofledger-validators", instance="a"}
+        values: 1x5
+      - series: proofledger_finality_age_seconds{job="proofledger", instance="a"}
+        values: 1x5
+    alert_rule_test:
+      - {alertname: ProofledgerProducersUnreachable, eval_time: 4m}
+
   - interval: 1m
     input_series:
       - series: proofledger_under_replicated_blocks{job="proofledger", instance="a"}
