@@ -4,20 +4,36 @@
 # A failed stage does not stop the later ones.
 source "$(dirname "$0")/common.sh"
 
+# Ends only a hang.
+test_timeout_seconds=1200
+
+# Usage: run_ctest PRESET SUBDIRECTORY OPTION...
 run_ctest() {
-  local preset=$1
-  shift
+  local preset=$1 directory=build/$1/$2
+  shift 2
   # GCC 12's sanitizers fail at start-up under the address randomization of recent kernels.
   local launcher=()
   if [[ $preset != release ]] && setarch --addr-no-randomize true 2>/dev/null; then
     launcher=(setarch --addr-no-randomize)
   fi
-  # This timeout only ends a hang: simulations assert virtual time, and run about ten times slower under a sanitizer.
-  local timeout_seconds=1200
-  if [[ $preset != release ]]; then timeout_seconds=2400; fi
-  "${launcher[@]}" ctest --test-dir "build/$preset" --parallel "${JOBS:-$(nproc)}" --output-on-failure \
-    --no-tests=error --timeout "$timeout_seconds" "$@"
+  # The first ctest after a build writes the lists of tests, which a concurrent stage must not read half written.
+  flock "build/$preset/build.lock" "${launcher[@]}" ctest --test-dir "build/$preset" --show-only >/dev/null &&
+    "${launcher[@]}" ctest --test-dir "$directory" --parallel "${JOBS:-$(nproc)}" --output-on-failure \
+      --no-tests=error --timeout "$test_timeout_seconds" "$@"
 }
+
+run_unit_tests() {
+  run_ctest "$1" . --label-exclude 'cluster|simulation|degradation'
+}
+
+# Simulations assert only virtual time, so they can wait for a core. The timeout limits their CPU time instead.
+run_simulations() (
+  ulimit -t "$test_timeout_seconds"
+  # The unwinding of a stack for each allocation takes much of ASan's time. It affects only the reports.
+  export ASAN_OPTIONS=malloc_context_size=2${ASAN_OPTIONS:+:$ASAN_OPTIONS}
+  test_timeout_seconds=5400
+  JOBS=$(get_job_count) run_ctest "$1" tests/simulation
+)
 
 run_short_history_check() {
   local faults=(
@@ -68,11 +84,13 @@ build_sanitized_programs() {
 run_stage() {
   case $1 in
     format | scripts | links | tidy) scripts/lint.sh "$1" ;;
-    release) scripts/build.sh release all && run_ctest release --label-exclude cluster ;;
-    asan | tsan) scripts/build.sh "$1" test_programs && run_ctest "$1" --label-exclude cluster ;;
+    release) scripts/build.sh release all && run_unit_tests release ;;
+    asan | tsan) scripts/build.sh "$1" test_programs && run_unit_tests "$1" ;;
+    simulation) scripts/build.sh release test_programs && run_simulations release ;;
+    asan-simulation) scripts/build.sh asan test_programs && run_simulations asan ;;
     prebuild) build_sanitized_programs ;;
     model) spec/check.sh ;;
-    cluster) scripts/build.sh release programs sign_transactions python_package && run_ctest release --label-regex cluster ;;
+    cluster) scripts/build.sh release programs sign_transactions python_package && run_ctest release . --label-regex cluster ;;
     fuzz) scripts/fuzz.sh ;;
     checker) npm --prefix checker run --silent build && scripts/lint.sh checker && npm --prefix checker test ;;
     sdk) npm --prefix sdk run --silent build && scripts/lint.sh sdk && npm --prefix sdk test ;;
@@ -99,14 +117,17 @@ run_stages() {
     start_seconds=$SECONDS
     result=passed
     run_stage "$stage" || result=FAILED
-    printf '%-11s %s in %d s\n' "$stage" "$result" $((SECONDS - start_seconds)) | tee --append "$summary_file"
+    printf '%-15s %s in %d s\n' "$stage" "$result" $((SECONDS - start_seconds)) | tee --append "$summary_file"
   done
 }
 
-# These stages have no timeouts, so they can wait for the cores that the others leave idle.
+# These stages have no timeouts in wall time, so they can wait for the cores that the others leave idle. Each group ends
+# with a few long jobs, during which the other one has the cores.
 run_background_stages() {
-  renice --priority 19 --pid "$BASHPID" >/dev/null
-  run_stages prebuild model tidy
+  chrt --idle --pid 0 "$BASHPID"
+  run_stages prebuild asan-simulation </dev/null >build/sanitized-stages.log 2>&1 |
+    (JOBS=$((($(get_job_count) + 1) / 2)) run_stages model tidy simulation </dev/null)
+  cat build/sanitized-stages.log
 }
 
 run_foreground_stages() {

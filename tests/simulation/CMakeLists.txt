@@ -16,6 +16,9 @@ if(NOT "simulation" IN_LIST PROOFLEDGER_EXCLUDED_TESTS)
   add_test(NAME RandomScenarios.FixedSeeds COMMAND proofledger-simulate --seeds 1..24 --jobs 8)
   add_test(NAME RandomScenarios.FixedSeedsWithKeys COMMAND proofledger-simulate --keys --seeds 1..12 --jobs 4)
   add_test(NAME RandomScenarios.FixedSeedsWithReplicas COMMAND proofledger-simulate --replicas --seeds 1..12 --jobs 4)
+  # They are the longest, and so start first.
+  set_tests_properties(RandomScenarios.FixedSeeds RandomScenarios.FixedSeedsWithKeys
+    RandomScenarios.FixedSeedsWithReplicas PROPERTIES LABELS simulation PROCESSORS 4 COST 1000)
 endif()
 
 add_subdirectory(degradation)
