@@ -62,6 +62,32 @@ class UnreadableSectorTest(ClusterTestCase):
             self.cluster.kill_node(VALIDATOR)
             self.assert_node_starts(VALIDATOR, path, 0)
 
+    def test_files_that_can_be_lost(self) -> None:
+        for name, relative_path in ((VALIDATOR, "headers/pruned-height"), (HOLDER, "headers/pruned-height"),
+                                    (HOLDER, "pruned-height"), (HOLDER, "headers/pending-records"),
+                                    (HOLDER, "evidence/invalid-batch-0")):
+            self.cluster.kill_node(name)
+            path = self.get_data_directory(name) / relative_path
+            path.write_bytes(bytes(PAGE_SIZE))
+            self.assert_node_starts(name, path, 0)
+            self.cluster.kill_node(name)
+            path.unlink(missing_ok=True)
+            self.cluster.restart_node(name)
+
+    def test_first_headers_of_a_chain_with_old_segments(self) -> None:
+        cluster = self.cluster = self.workspace.start_cluster(
+            name="long", validators=4, provers=1,
+            set=["producer.block_interval_ms=1", "producer.batch_interval_ms=1"])
+        wait_until("a segment of blocks is old", lambda: cluster.run_command("bench", rate=600, seconds=3)
+                   and cluster.fetch_node_status(HOLDER)["finalized_height"] > 2100)
+        directory = self.get_data_directory(HOLDER)
+        cluster.kill_node(HOLDER)
+        (directory / "checked-segments").unlink(missing_ok=True)
+        self.assert_node_starts(HOLDER, max(directory.rglob("*.headers")), 0)
+        wait_until("the holder has checked its old segment, or has exited",
+                   lambda: (directory / "checked-segments").exists() or cluster.get_states()[HOLDER] == "stopped")
+        self.assertNotEqual(cluster.get_states()[HOLDER], "stopped")
+
     def test_snapshot(self) -> None:
         self.assertEqual(self.cluster.run_command("bench", rate=500, seconds=3)["unresolved"], 0)
         wait_until("a snapshot exists", lambda: self.cluster.fetch_node_status(HOLDER)["snapshot_height"])

@@ -1,13 +1,14 @@
-# An unreadable sector in a start id file or `final-certificate` ended every start
+# An unreadable small file stopped a node at every start
 
-**Found by** a model tester of the core, for [start id files](../consensus/unreadable-voting-files.md), and by a model developer, for [`final-certificate`](unreadable-identity-sector.md).
+Found by a model tester of the storage, in 0.3.0.
 
-**Cause.** Each value had one copy. Treating the failed read as corruption was tried for both, and lost intact data after a transient error.
+**Symptom.** With a read error in `headers/pruned-height` or `evidence/invalid-batch-*`, the node exited at every start. With a flipped bit in the same file, it started.
 
-**Fix.** `MirroredFileSystem` writes every byte twice, to separate pages of the same file, and one sync covers both. A failed read is repeated in
-the mirror, so the node acts only on what it has read. If both fail, the start fails as before.
+**Cause.** Each reader decided by itself whether to catch an `IoError`, and these did not.
 
-**Cost.** The files have 8 and 32 KiB, and each finality certificate writes one more page.
+**Fix.** `read_repairable_value_file` treats an unreadable file like a corrupt one. It replaces three separate handlers, and now also serves both pruned heights, the pending header records and the registrar index.
+The start ids and the final certificate keep the strict reader: they have mirrors, and must not be mistaken for absent. Unreadable evidence is ignored, and replaced by the next.
 
-**Tests.** `BadSectorOfAStartIdFileIsNotFatal`, `UnreadablePageChangesNothingAndIsNotFatal` and two cases of `test_unreadable_sectors.py`, which
-failed without the fix. `TransientReadErrorFailsTheStartAndKeepsTheRecord` now fails both pages; `FileWithoutAMirrorLoadsOnlyIfItIsReadable` keeps its former case.
+**Test.** `test_files_that_can_be_lost`, which failed without the fix. It also found a second reader of the pruned height, in the scan for the final height. The tester's script passes.
+
+**Cost.** None.

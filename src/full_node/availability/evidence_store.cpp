@@ -2,6 +2,7 @@
 
 #include "ledger/unprovable_transactions.hpp"
 #include "storage/record_log.hpp"
+#include "storage/spare_copy.hpp"
 
 namespace proofledger {
 namespace {
@@ -9,9 +10,10 @@ namespace {
 /// The signature of the batch binds the chain.
 constexpr FileIdentity evidence_identity{.format = {{'P', 'L', 'E', 'V', 'I', 'D', 'E', 'N'}, 1}};
 
-/// Returns nothing for a corrupt file. Throws IoError for an intact one of another kind or version.
+/// Returns nothing for a corrupt or unreadable file. Throws IoError for an intact one of another kind or version.
 std::optional<InvalidBatch> read_evidence(FileSystem& file_system, const std::filesystem::path& path,
                                           const ChainContext& chain) {
+  if (!is_file_readable(*file_system.open_file(path, OpenMode::read_only))) return std::nullopt;
   auto content =
       RecordLog::open(file_system, path, OpenMode::read_only, evidence_identity).and_then([](const RecordLog& log) {
         return read_value<Batch>(log, RecordLog::first_record_offset);
@@ -44,10 +46,11 @@ void EvidenceStore::add_evidence(const InvalidBatch& evidence) {
   if (!evidence_.emplace(producer_index, evidence).second) return;
   write_queue_.submit(
       [this, batch = evidence.batch, producer_index] {
+        // An earlier file may be unreadable.
+        if (file_system_.exists(get_path(producer_index))) file_system_.remove_file(get_path(producer_index));
         auto log =
             RecordLog::open(file_system_, get_path(producer_index), OpenMode::read_write_create, evidence_identity);
         if (!log) throw IoError(log.error().message);
-        log->truncate(RecordLog::first_record_offset);
         log->append_record(encode(batch->batch));
         log->sync();
         file_system_.sync_directory(directory_);

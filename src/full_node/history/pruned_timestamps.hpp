@@ -26,11 +26,7 @@ struct PrunedTimestamps {
 /// Returns a default value if the file is missing, invalid or unreadable.
 template <typename Value>
 Value read_timestamp_file(FileSystem& file_system, const std::filesystem::path& path, const FileIdentity& identity) {
-  try {
-    return read_value_file<Value>(file_system, path, identity).value_or(Value{});
-  } catch (const IoError&) {
-    return {};
-  }
+  return read_repairable_value_file<Value>(file_system, path, identity).value_or(Value{});
 }
 
 /// Returns an empty value if `data_directory` has no valid, readable file.

@@ -131,8 +131,8 @@ void RegistrarIndex::read_history(Tracker& tracker, Height last_height) {
                      generation = get_generation(),
                      clocks = dependencies_.host.find_clock_range()](HistoryReader& history) -> Result<Openings> {
     if (reads_file) {
-      auto stored = read_value_file<Openings>(dependencies_.runtime.file_system, get_path(scope),
-                                              {openings_format, dependencies_.chain.chain_id});
+      auto stored = read_repairable_value_file<Openings>(dependencies_.runtime.file_system, get_path(scope),
+                                                         {openings_format, dependencies_.chain.chain_id});
       if (stored && stored->height > height && stored->height <= last_height &&
           is_on_chain(*stored, dependencies_.header_store, generation)) {
         return stored;

@@ -24,22 +24,26 @@ RecordLog open_log(FileSystem& file_system, const std::filesystem::path& path, c
 }  // namespace
 
 std::unique_ptr<CheckedSegments> CheckedSegments::open(const RecoveryContext& context, const Hash& chain_id,
-                                                       uint64_t segment_height_count) {
+                                                       uint64_t segment_height_count) try {
   FileSystem& file_system = context.holder.runtime.file_system;
   const std::filesystem::path directory = context.snapshot_directory.parent_path();
   auto blocks =
       SegmentDirectory::open(file_system, directory / "blocks", chain_id, segment_height_count, block_file_kind);
-  auto headers =
-      SegmentDirectory::open(file_system, directory / "headers", chain_id, segment_height_count, header_file_kind);
+  auto headers = SegmentDirectory::open(file_system, directory / "headers", chain_id,
+                                        context.header_store.get_segment_height_count(), header_file_kind);
   if (!blocks || !headers) return nullptr;
   return std::make_unique<CheckedSegments>(
-      file_system, std::move(*blocks), std::move(*headers),
+      file_system, context.header_store, std::move(*blocks), std::move(*headers),
       open_log(file_system, directory / "checked-segments", {file_format, chain_id}), segment_height_count);
+} catch (const IoError&) {
+  // Every segment is then compared.
+  return nullptr;
 }
 
-CheckedSegments::CheckedSegments(FileSystem& file_system, SegmentDirectory blocks, SegmentDirectory headers,
-                                 RecordLog log, uint64_t segment_height_count)
+CheckedSegments::CheckedSegments(FileSystem& file_system, const HeaderStore& header_store, SegmentDirectory blocks,
+                                 SegmentDirectory headers, RecordLog log, uint64_t segment_height_count)
     : file_system_(file_system),
+      header_store_(header_store),
       blocks_(std::move(blocks)),
       headers_(std::move(headers)),
       log_(std::move(log)),
@@ -47,12 +51,20 @@ CheckedSegments::CheckedSegments(FileSystem& file_system, SegmentDirectory block
 
 std::optional<Hash> CheckedSegments::compute_fingerprint(Height first_height) const try {
   Hash fingerprint;
-  for (const std::filesystem::path& path :
-       {blocks_.get_log_path(first_height, block_file_kind), headers_.get_log_path(first_height, header_file_kind),
-        headers_.get_log_path(first_height, certificate_file_kind)}) {
-    if (!file_system_.exists(path)) return std::nullopt;
+  const auto add_file = [&](const std::filesystem::path& path, bool is_growing) {
+    if (!file_system_.exists(path)) return false;
     const auto file = file_system_.open_file(path, OpenMode::read_only);
-    fingerprint = hash_values(fingerprint_domain, fingerprint, file->get_identity(), file->get_size());
+    fingerprint = hash_values(fingerprint_domain, fingerprint, file->get_identity(), is_growing ? 0 : file->get_size());
+    return true;
+  };
+  if (!add_file(blocks_.get_log_path(first_height, block_file_kind), false)) return std::nullopt;
+  // A start checks the newest segment of headers anyway.
+  const Height newest_height = headers_.get_first_height(header_store_.get_last_header().height);
+  for (Height height = headers_.get_first_height(first_height); height < first_height + segment_height_count_;
+       height += header_store_.get_segment_height_count()) {
+    for (const SegmentFileKind& kind : {header_file_kind, certificate_file_kind}) {
+      if (!add_file(headers_.get_log_path(height, kind), height == newest_height)) return std::nullopt;
+    }
   }
   return fingerprint;
 } catch (const IoError&) {

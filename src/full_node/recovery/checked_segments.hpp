@@ -10,11 +10,11 @@ namespace proofledger {
 /// comparison. Blocking, for one thread at a time.
 class CheckedSegments {
  public:
-  /// Returns null if the segments of blocks and headers cover different heights.
+  /// `segment_height_count` is that of the blocks. Returns null while a directory or the file cannot be opened.
   static std::unique_ptr<CheckedSegments> open(const RecoveryContext& context, const Hash& chain_id,
                                                uint64_t segment_height_count);
-  CheckedSegments(FileSystem& file_system, SegmentDirectory blocks, SegmentDirectory headers, RecordLog log,
-                  uint64_t segment_height_count);
+  CheckedSegments(FileSystem& file_system, const HeaderStore& header_store, SegmentDirectory blocks,
+                  SegmentDirectory headers, RecordLog log, uint64_t segment_height_count);
 
   /// Returns nothing if a file of the segment is missing or cannot be opened.
   std::optional<Hash> compute_fingerprint(Height first_height) const;
@@ -27,6 +27,7 @@ class CheckedSegments {
   std::optional<Hash> read_fingerprint(Height first_height) const;
 
   FileSystem& file_system_;
+  const HeaderStore& header_store_;
   SegmentDirectory blocks_;
   SegmentDirectory headers_;
   /// One frame for each segment.

@@ -23,13 +23,9 @@ constexpr std::array<std::pair<const char*, NodeRole>, 6> role_entries{{{"blocks
                                                                         {"voting-sequence", NodeRole::validator}}};
 
 Result<std::optional<NodeRole>> read_role(FileSystem& file_system, const fs::path& directory, const Hash& chain_id) {
-  try {
-    return read_value_file<std::optional<NodeRole>>(file_system, directory / identity_file_name,
-                                                    {identity_format, chain_id});
-  } catch (const IoError&) {
-    // As for a corrupt file, the other entries show the role and the chain, and the start writes a new one.
-    return std::nullopt;
-  }
+  // Without the file, the other entries show the role and the chain, and the start writes a new one.
+  return read_repairable_value_file<std::optional<NodeRole>>(file_system, directory / identity_file_name,
+                                                             {identity_format, chain_id});
 }
 
 }  // namespace

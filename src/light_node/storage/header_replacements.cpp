@@ -9,11 +9,9 @@ constexpr FileFormat file_format{{'P', 'L', 'R', 'E', 'P', 'L', 'A', 'C'}, 1};
 
 using ReplacementList = std::vector<HeaderReplacement>;
 
-ReplacementList read_replacements(FileSystem& file_system, const std::filesystem::path& path,
-                                  const Hash& chain_id) try {
-  return read_value_file<ReplacementList>(file_system, path, {file_format, chain_id}).value_or(ReplacementList());
-} catch (const IoError&) {
-  return {};
+ReplacementList read_replacements(FileSystem& file_system, const std::filesystem::path& path, const Hash& chain_id) {
+  return read_repairable_value_file<ReplacementList>(file_system, path, {file_format, chain_id})
+      .value_or(ReplacementList());
 }
 
 }  // namespace

@@ -145,6 +145,7 @@ class SegmentedHeaderStore final : public HeaderStore {
 
   Height get_pruned_height() const override { return pruned_height_; }
   Height get_segment_start(Height height) const override { return directory_.get_first_height(height); }
+  uint64_t get_segment_height_count() const override { return segment_height_count_; }
 
   BlockHeader get_last_header() const override {
     const std::lock_guard lock(recent_mutex_);

@@ -44,6 +44,7 @@ class HeaderStore {
   virtual Height get_pruned_height() const = 0;
   /// Returns the first height of the segment that covers `height` >= 1.
   virtual Height get_segment_start(Height height) const = 0;
+  virtual uint64_t get_segment_height_count() const = 0;
   /// Returns the genesis header if nothing was appended. Never waits for I/O.
   virtual BlockHeader get_last_header() const = 0;
   /// Returns the header at `height`; fails with "not_found" above the last header, "pruned", and "corrupt" on a bad

@@ -24,8 +24,8 @@ void remove_pending_records(FileSystem& file_system, const std::filesystem::path
 
 Status redo_pending_records(FileSystem& file_system, const std::filesystem::path& directory, const Hash& chain_id,
                             const SegmentDirectory& segments) {
-  const auto records =
-      read_value_file<std::vector<HeaderRecord>>(file_system, directory / file_name, {file_format, chain_id});
+  const auto records = read_repairable_value_file<std::vector<HeaderRecord>>(file_system, directory / file_name,
+                                                                             {file_format, chain_id});
   PROOFLEDGER_RETURN_IF_ERROR(records);
   std::map<Height, std::vector<HeaderRecord>> records_by_segment;
   for (const HeaderRecord& record : *records) {

@@ -11,7 +11,8 @@ constexpr FileFormat pruned_height_format{{'P', 'L', 'P', 'R', 'U', 'N', 'E', 'D
 
 Result<Height> read_pruned_height(FileSystem& file_system, const std::filesystem::path& directory,
                                   const Hash& chain_id) {
-  return read_value_file<Height>(file_system, directory / pruned_height_file_name, {pruned_height_format, chain_id});
+  return read_repairable_value_file<Height>(file_system, directory / pruned_height_file_name,
+                                            {pruned_height_format, chain_id});
 }
 
 void write_pruned_height(FileSystem& file_system, const std::filesystem::path& directory, const Hash& chain_id,

@@ -46,6 +46,14 @@ bool visit_newest_records(FileSystem& file_system, const std::filesystem::path& 
   return is_end_readable;
 }
 
+/// Returns 0 if the file is missing, corrupt or unreadable.
+Height scan_pruned_height(FileSystem& file_system, const std::filesystem::path& directory) try {
+  const auto log = open_record_file(file_system, directory / pruned_height_file_name);
+  return log ? read_value<Height>(*log, RecordLog::first_record_offset).value_or(0) : 0;
+} catch (const IoError&) {
+  return 0;
+}
+
 }  // namespace
 
 std::optional<RecordLog> open_record_file(FileSystem& file_system, const std::filesystem::path& path) {
@@ -106,9 +114,7 @@ StoredFinality scan_node_finality(FileSystem& file_system, const std::filesystem
   for (const Height height : list_height_names(file_system, data_directory / "snapshots", ".snapshot")) {
     finality.height = std::max(finality.height, height);
   }
-  if (const auto log = open_record_file(file_system, data_directory / pruned_height_file_name)) {
-    finality.height = std::max(finality.height, read_value<Height>(*log, RecordLog::first_record_offset).value_or(0));
-  }
+  finality.height = std::max(finality.height, scan_pruned_height(file_system, data_directory));
   return finality;
 }
 

@@ -18,6 +18,15 @@ Result<Value> read_value_file(FileSystem& file_system, const std::filesystem::pa
   return value;
 }
 
+/// For a value that the node can fetch, compute or do without. Returns a default value if the file is unreadable too.
+template <typename Value>
+Result<Value> read_repairable_value_file(FileSystem& file_system, const std::filesystem::path& path,
+                                         const FileIdentity& identity) try {
+  return read_value_file<Value>(file_system, path, identity);
+} catch (const IoError&) {
+  return Value{};
+}
+
 /// `encode_payload` gets the temporary path of the new file, and returns its record.
 template <typename Encoder>
 void replace_record_file(FileSystem& file_system, const std::filesystem::path& path, const FileIdentity& identity,

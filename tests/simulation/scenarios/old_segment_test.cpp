@@ -5,10 +5,10 @@ namespace {
 
 constexpr uint64_t segment_height_count = 32;
 
-ClusterOptions make_segment_options() {
+ClusterOptions make_segment_options(uint64_t header_segment_height_count) {
   ClusterOptions options{.chain = {.producer_count = 4, .prover_count = 1}};
   options.settings.producer.block_segment_height_count = segment_height_count;
-  options.settings.consensus.header_segment_height_count = segment_height_count;
+  options.settings.consensus.header_segment_height_count = header_segment_height_count;
   options.settings.producer.snapshot_interval_transactions = 3000;
   options.settings.producer.idle_block_interval = 50ms;
   options.settings.producer.scrub_interval = 1000s;
@@ -19,9 +19,12 @@ std::string get_block_file_path(uint64_t segment_index) {
   return fmt::format("/data/blocks/{:020}/{:020}.blocks", 1, (segment_index * segment_height_count) + 1);
 }
 
-TEST(OldSegmentTest, StartSkipsUnchangedSegmentsAndFindsDeletedAndTruncatedOnes) {
+/// The parameter is the number of heights in a segment of headers.
+using OldSegmentTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(OldSegmentTest, StartSkipsUnchangedSegmentsAndFindsDeletedAndTruncatedOnes) {
   size_t job_count = 0;
-  SimulatedCluster cluster(make_segment_options());
+  SimulatedCluster cluster(make_segment_options(GetParam()));
   cluster.wait_until_ready();
   cluster.wait_until("15 segments are old", [&] { return cluster.get_finalized_height() > 1536; }, 300s);
   ClusterMember& holder = get_follower(cluster, 1);
@@ -57,6 +60,11 @@ TEST(OldSegmentTest, StartSkipsUnchangedSegmentsAndFindsDeletedAndTruncatedOnes)
   cluster.wait_until("the holder is ready", [&] { return holder.get_status().is_ready; });
   EXPECT_EQ(count_stored_blocks(cluster, holder, height), height);
 }
+
+// With the shipped size, all old blocks have their headers in a file that still grows.
+INSTANTIATE_TEST_SUITE_P(HeaderSegments, OldSegmentTest,
+                         testing::Values(segment_height_count, 8 * segment_height_count,
+                                         HeaderStore::default_segment_height_count));
 
 }  // namespace
 }  // namespace proofledger
