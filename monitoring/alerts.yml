@@ -143,6 +143,13 @@ groups:
         annotations:
           summary: The holder at {{ $labels.instance }} cannot replace a missing or damaged object.
 
+      - alert: ProofledgerObjectHeadsConflict
+        expr: proofledger_conflicting_object_heads > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: An object store of {{ $labels.instance }} has a head that makes a download fail.
+
       - alert: ProofledgerCopiesLow
         expr: max by (job) (proofledger_block_copies_min) < 3
         for: 1m

@@ -454,6 +454,8 @@ tests:
         values: 1 11 1 11 71 131 1
       - series: proofledger_unrepaired_object_height{job="proofledger", instance="a"}
         values: 0 0 0 70 70 70 0
+      - series: proofledger_conflicting_object_heads{job="proofledger", instance="a"}
+        values: 0 1 0 1 1 1 0
     alert_rule_test:
       - {alertname: ProofledgerShippingBehind, eval_time: 2m}
       - alertname: ProofledgerShippingBehind
@@ -470,3 +472,10 @@ tests:
             exp_annotations:
               summary: The holder at a cannot replace a missing or damaged object.
       - {alertname: ProofledgerObjectsDamaged, eval_time: 6m}
+      - {alertname: ProofledgerObjectHeadsConflict, eval_time: 2m}
+      - alertname: ProofledgerObjectHeadsConflict
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: critical}
+            exp_annotations:
+              summary: An object store of a has a head that makes a download fail.

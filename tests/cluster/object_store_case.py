@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 from harness import SMALL_CLUSTER, run_command, wait_until
-from object_stores import MinioServer, add_stores_file
+from object_stores import MinioServer, ThrottlingProxy, add_stores_file, write_stores_file
 from restore_case import RestoreTestCase
 
 # Short block intervals fill a segment of 1,024 blocks in seconds.
@@ -28,6 +28,22 @@ class ObjectStoreTestCase(RestoreTestCase):
         self.cluster.run_command("cluster", "create", **{**SMALL_CLUSTER, "validators": 4, "provers": 1, **options})
         add_stores_file(self.cluster, shipping_names, self.stores_file)
         self.key_root = json.loads((self.cluster.directory / "deployment.json").read_text())["chain_id"] + "/v1/"
+
+    def start_proxy(self):
+        """Lists the servers in the stores file, with a proxy in front of the first."""
+        proxy = ThrottlingProxy(self.servers[0])
+        self.addCleanup(proxy.close)
+        write_stores_file(self.stores_file, self.servers, endpoint=proxy.endpoint)
+        return proxy
+
+    def replace_setting(self, name, original, replacement):
+        config_file = self.cluster.directory / "config" / f"{name}.toml"
+        config_file.write_text(config_file.read_text().replace(original, replacement))
+
+    def fetch_findings(self):
+        """Returns the messages of `diagnose`, by code."""
+        diagnosis = self.cluster.start_command("diagnose").wait_for_result()
+        return {finding["code"]: finding["message"] for finding in diagnosis["findings"]}
 
     def get_number(self, name, field):
         return self.cluster.fetch_node_status(name)[field]

@@ -1,6 +1,7 @@
-"""Real S3 servers on loopback, and a proxy that throttles one."""
+"""Real S3 servers on loopback, and a proxy that disturbs one."""
 
 import atexit
+import contextlib
 import http.client
 import http.server
 import json
@@ -10,6 +11,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import xml.etree.ElementTree as ElementTree
 from pathlib import Path
@@ -92,10 +94,13 @@ class MinioServer:
         assert result.returncode == 0, (method, target, result.returncode, result.stdout)
         return result.stdout
 
+    def list_keys(self, prefix, count_max=1000):
+        listing = self.send_request("GET", f"?list-type=2&max-keys={count_max}&prefix={prefix.replace('/', '%2F')}")
+        return [key.text for key in ElementTree.fromstring(listing).findall("{*}Contents/{*}Key")]
+
     def find_key(self, prefix):
         """Returns the first key with `prefix`."""
-        listing = self.send_request("GET", f"?list-type=2&max-keys=1&prefix={prefix.replace('/', '%2F')}")
-        return ElementTree.fromstring(listing).findtext("{*}Contents/{*}Key")
+        return next(iter(self.list_keys(prefix, 1)), None)
 
     def read_object(self, key):
         return self.send_request("GET", "/" + key)
@@ -105,24 +110,32 @@ class MinioServer:
 
 
 class ThrottlingProxy:
-    """Forwards requests to `server`, and answers SlowDown to those whose ordinal `is_throttled` selects."""
+    """Forwards requests to `server`, and answers SlowDown to those whose ordinal `is_throttled` selects.
+
+    `intercept_request` gets the handler of each other request. It may wait, edit the headers, or return a response.
+    """
 
     def __init__(self, server):
         self.is_throttled = lambda request_index: False
+        self.intercept_request = lambda request: None
         self.request_count = 0
         proxy = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
+            def fetch_response(self, body):
+                connection = http.client.HTTPConnection("127.0.0.1", server.port, timeout=TIMEOUT_SECONDS)
+                with contextlib.closing(connection):
+                    connection.request(self.command, self.path, body, dict(self.headers))
+                    response = connection.getresponse()
+                    return response.status, response.read()
+
             def forward_request(self):
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 proxy.request_count += 1
-                status, content = 503, b"<Error><Code>SlowDown</Code></Error>"
-                if not proxy.is_throttled(proxy.request_count):
-                    connection = http.client.HTTPConnection("127.0.0.1", server.port, timeout=TIMEOUT_SECONDS)
-                    connection.request(self.command, self.path, body, dict(self.headers))
-                    response = connection.getresponse()
-                    status, content = response.status, response.read()
-                    connection.close()
+                if proxy.is_throttled(proxy.request_count):
+                    status, content = 503, b"<Error><Code>SlowDown</Code></Error>"
+                else:
+                    status, content = proxy.intercept_request(self) or self.fetch_response(body)
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(content)))
                 self.end_headers()
@@ -133,6 +146,10 @@ class ThrottlingProxy:
 
         class Server(http.server.ThreadingHTTPServer):
             request_queue_size = 128
+
+            def handle_error(self, request, client_address):
+                if not isinstance(sys.exc_info()[1], ConnectionError):
+                    super().handle_error(request, client_address)
 
         self._server = Server(("127.0.0.1", 0), Handler)
         self.endpoint = f"http://127.0.0.1:{self._server.server_port}"

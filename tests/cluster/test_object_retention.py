@@ -6,10 +6,6 @@ from object_stores import write_stores_file
 
 
 class ObjectRetentionTest(ObjectStoreTestCase):
-    def replace_setting(self, name, original, replacement):
-        config_file = self.cluster.directory / "config" / f"{name}.toml"
-        config_file.write_text(config_file.read_text().replace(original, replacement))
-
     def test_archives_that_share_two_stores_pass_no_custody_check(self):
         self.start_servers(3)
         write_stores_file(self.stores_file, self.servers)

@@ -7,7 +7,8 @@ namespace {
 
 class DownloadTest : public ObjectTest {
  protected:
-  void ship_snapshot(TestHolder& source, Height height, uint32_t account_count = 3) {
+  /// Returns the directory of the snapshot.
+  static std::filesystem::path write_snapshot(TestHolder& source, Height height, uint32_t account_count = 3) {
     const std::filesystem::path snapshot_directory = source.directory.get_path() / "snapshots";
     source.file_system.create_directories(snapshot_directory);
     const auto writer = SnapshotWriter::create(source.file_system, get_snapshot_path(snapshot_directory, height),
@@ -15,6 +16,11 @@ class DownloadTest : public ObjectTest {
     const std::vector<Account> accounts = make_test_accounts(1);
     for (uint32_t index = 0; index < account_count; ++index) writer->append_accounts(accounts);
     writer->commit();
+    return snapshot_directory;
+  }
+
+  void ship_snapshot(TestHolder& source, Height height, uint32_t account_count = 3) {
+    const std::filesystem::path snapshot_directory = write_snapshot(source, height, account_count);
     SnapshotShipper shipper(source.get_local_chain(), get_store(), source.file_system, snapshot_directory);
     while (!shipper.ship_next_parts(height).value()) std::filesystem::remove_all(snapshot_directory);
   }
@@ -95,6 +101,54 @@ TEST_F(DownloadTest, LargeSnapshotShipsWholeAfterItsFileIsDeleted) {
   ship_snapshot(holder, 1, 800'000);
   EXPECT_FALSE(std::filesystem::exists(holder.directory.get_path() / "snapshots"));
   EXPECT_EQ(download().value().backup.inventory.snapshot_height, 1);
+}
+
+TEST_F(DownloadTest, ShippedSnapshotIsRepairedAfterExpiryOrDamage) {
+  holder.append_blocks(1);
+  ship_chain(holder);
+  SnapshotShipper shipper(holder.get_local_chain(), get_store(), holder.file_system, write_snapshot(holder, 1));
+  ASSERT_EQ(shipper.ship_next_parts(1).value(), 1);
+  auto& objects = get_store().objects;
+  const std::string list_key = keys.get_snapshot_key(holder.get_name(1));
+  const std::string part_key =
+      keys.get_part_key(decode_object<SnapshotParts>(objects[list_key]).value().part_hashes[0]);
+  for (const std::string& key : {list_key, part_key}) {
+    for (const bool is_expired : {true, false}) {
+      objects.at(key)[1] ^= 1;
+      if (is_expired) objects.erase(key);
+      for (size_t count = 0; shipper.verify_next_parts(); ++count) ASSERT_LT(count, 100);
+      ASSERT_EQ(shipper.ship_next_parts(1).value(), 1);
+      EXPECT_EQ(download().value().backup.inventory.snapshot_height, 1);
+    }
+  }
+}
+
+TEST_F(DownloadTest, StoreFailureDoesNotOmitTheSnapshot) {
+  holder.append_blocks(1);
+  ship_chain(holder);
+  ship_snapshot(holder, 1);
+  get_store().unreadable_text = "/parts/";
+  EXPECT_EQ(get_error_code(download()), "object_store_failed");
+}
+
+TEST_F(DownloadTest, RepetitionReusesTheBlocksOfAnInterruptedDownload) {
+  holder.append_blocks(100);
+  holder.append_blocks(900);
+  ship_chain(holder);
+  for (const Height height : {1000, 100}) {
+    get_store().unreadable_text = keys.get_block_key(holder.get_key(990));
+    ASSERT_EQ(get_error_code(download()), "object_store_failed");
+    get_store().unreadable_text.clear();
+    get_store().read_count = 0;
+    const DownloadOptions options{.output_directory = output_directory, .height = height};
+    ASSERT_EQ(get_error_code(download_backup(stores, chain.get_shared_context(), options)), "ok");
+    EXPECT_LT(get_store().read_count, 200);
+    EXPECT_TRUE(verify_backup(output_directory).value().inventory.is_complete());
+    EXPECT_EQ(get_error_code(download_backup(stores, chain.get_shared_context(), options)), "output_invalid");
+    const auto blocks =
+        BlockStore::open(holder.file_system, output_directory / "data/blocks", chain.get_context().chain_id);
+    EXPECT_EQ(blocks.value()->list_blocks(1).size(), height);
+  }
 }
 
 TEST_F(DownloadTest, SkipsOnlyTheSegmentsBelowTheSnapshot) {

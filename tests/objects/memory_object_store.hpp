@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -14,7 +15,7 @@ class MemoryObjectStore final : public ObjectStore {
 
   const std::string& get_name() const override { return name_; }
   uint32_t get_failure_domain() const override { return failure_domain; }
-  bool is_reachable() const override { return !is_down; }
+  bool is_reachable() const override { return !is_down && !has_failed_request; }
 
   Result<bool> has_object(const std::string& key) override {
     const std::lock_guard lock(mutex_);
@@ -24,6 +25,9 @@ class MemoryObjectStore final : public ObjectStore {
   Result<Bytes> read_object(const std::string& key, std::optional<ByteRange> range) override {
     const std::lock_guard lock(mutex_);
     PROOFLEDGER_RETURN_IF_ERROR(check_availability());
+    if (!unreadable_text.empty() && key.find(unreadable_text) != std::string::npos)
+      return make_error("object_store_failed", "{} refuses to read {}", name_, key);
+    ++read_count;
     if (!objects.contains(key)) return make_error("not_found", "{} lacks {}", name_, key);
     const ByteSpan content = objects[key];
     if (!range) return objects[key];
@@ -52,13 +56,19 @@ class MemoryObjectStore final : public ObjectStore {
   std::map<std::string, Bytes> objects;
   uint32_t failure_domain;
   bool is_down = false;
+  /// The next request that succeeds clears it.
+  std::atomic<bool> has_failed_request = false;
   bool discards_writes = false;
+  /// Unless it is empty, the read of a key that contains it fails.
+  std::string unreadable_text;
+  uint64_t read_count = 0;
   /// One write fails after this many.
   uint64_t remaining_write_count = UINT64_MAX;
 
  private:
-  Status check_availability() const {
+  Status check_availability() {
     if (is_down) return make_error("object_store_failed", "{} is down", name_);
+    has_failed_request = false;
     return {};
   }
 

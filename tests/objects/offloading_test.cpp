@@ -92,6 +92,22 @@ TEST_F(OffloadingTest, FetchCountsIntactCopiesAndReportsTheOthers) {
   EXPECT_EQ(fetch_block(3), "ok");
 }
 
+TEST_F(OffloadingTest, OffloadedHeightFallsOnlyOnceTheSegmentIsBack) {
+  ASSERT_EQ(offload_blocks(), "ok");
+  for (const size_t index : {0, 1}) get_store(index).is_down = true;
+  const Bytes content = std::exchange(get_block_object(2, full_block_height), {});
+  const auto fetch_back_blocks = [&] {
+    Status status;
+    while (status && block_store.get_offloaded_height() != 0)
+      status = offloader.fetch_back_next_blocks(*holder.header_store);
+    return get_error_code(status);
+  };
+  EXPECT_EQ(fetch_back_blocks(), "not_found");
+  get_block_object(2, full_block_height) = content;
+  EXPECT_EQ(fetch_back_blocks(), "ok");
+  EXPECT_EQ(block_store.list_blocks(1).size(), holder.get_height());
+}
+
 TEST_F(OffloadingTest, NewStoreIsFilledFromTheOthers) {
   ASSERT_EQ(offload_blocks(), "ok");
   get_store(0).objects.clear();

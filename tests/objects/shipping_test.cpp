@@ -52,6 +52,12 @@ TEST_F(ShippingTest, HoldersShareAStoreWithoutUploadingABlockTwice) {
   EXPECT_EQ(download().value().last_header.height, 15);
 }
 
+TEST_F(ShippingTest, UnreachableStoreIsProbedAtHeightZero) {
+  get_store().has_failed_request = true;
+  ASSERT_EQ(holder.create_shipper(get_store()).ship_next_blocks(0, {}).value(), 0);
+  EXPECT_TRUE(get_store().is_reachable());
+}
+
 TEST_F(ShippingTest, EmptiedStoreIsFilledAgain) {
   holder.append_blocks(10);
   BlockShipper& shipper = holder.create_shipper(get_store());

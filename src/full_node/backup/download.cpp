@@ -2,6 +2,7 @@
 
 #include "backup/file_copy.hpp"
 #include "chain/epoch_history.hpp"
+#include "files/data_directory_lock.hpp"
 #include "history/snapshot.hpp"
 #include "ids/id_page_file.hpp"
 #include "membership/handover_store.hpp"
@@ -17,6 +18,22 @@ namespace proofledger {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// Marks an output directory whose download has not ended, and which the next one may reuse.
+constexpr std::string_view partial_marker_name = "download.tmp";
+
+/// Creates the output directory, or removes all but the blocks that an interrupted download has left in it.
+void prepare_output_directory(const fs::path& output_directory) {
+  FileSystem& file_system = get_native_file_system();
+  create_output_directory(output_directory);
+  file_system.open_file(output_directory / partial_marker_name, OpenMode::read_write_create);
+  fs::remove(output_directory / fmt::format("{}.tmp", backup_manifest_name));
+  const fs::path data_directory = output_directory / backup_data_name;
+  file_system.create_directories(data_directory);
+  for (const std::string& name : file_system.list_directory(data_directory)) {
+    if (name != "blocks") fs::remove_all(data_directory / name);
+  }
+}
 
 class Download {
  public:
@@ -127,30 +144,36 @@ class Download {
 
   /// Returns the height of the newest intact snapshot on the branch, or 0.
   Result<Height> download_newest_snapshot() {
-    std::set<HeaderName, std::greater<>> names;
+    std::map<HeaderName, ObjectStores, std::greater<>> stores_by_name;
+    size_t failure_count = 0;
     for (const auto& store : stores_) {
       const auto texts = store->list_objects(keys_.get_snapshot_prefix());
+      if (!texts && ++failure_count == stores_.size()) return tl::unexpected(texts.error());
       if (!texts) options_.on_warning(texts.error().message);
       for (const std::string& text : texts.value_or(std::vector<std::string>())) {
-        if (const auto name = parse_header_name(text); name && name->height != 0) names.insert(*name);
+        if (const auto name = parse_header_name(text); name && name->height != 0)
+          stores_by_name[*name].push_back(store);
       }
     }
     const fs::path snapshot_directory = directory_ / "snapshots";
-    for (const HeaderName& name : names) {
+    for (const auto& [name, stores] : stores_by_name) {
       if (name.height > get_final_height()) continue;
       const auto header = read_header(name.height);
       PROOFLEDGER_RETURN_IF_ERROR(header);
       if (make_header_name(*header) != name) continue;
+      Status store_status;
       // Each store can have another holder's files of this snapshot.
-      for (const auto& store : stores_) {
+      for (const auto& store : stores) {
         const auto parts = read_verified_object(*store, keys_.get_snapshot_key(name), decode_object<SnapshotParts>);
-        if (!parts && parts.error().code == "not_found") continue;
         const Status status = parts.and_then(
             [&](const SnapshotParts& value) { return download_snapshot(value, snapshot_directory, name.height); });
         if (status) return name.height;
+        if (status.error().code == "object_store_failed") store_status = status;
         options_.on_warning(fmt::format("skipping a snapshot of height {}: {}", name.height, status.error().message));
         fs::remove_all(snapshot_directory);
       }
+      // The snapshot may be intact, so a repetition can get it.
+      PROOFLEDGER_RETURN_IF_ERROR(store_status);
     }
     return 0;
   }
@@ -171,30 +194,54 @@ class Download {
   Status download_file(const std::vector<Hash>& part_hashes, const fs::path& path) {
     const auto file = file_system_.open_file(path, OpenMode::read_write_create);
     const auto download_part = [&](size_t index) {
-      return read_any_copy(stores_, keys_.get_part_key(part_hashes[index]), [&](ByteSpan content) -> Status {
-        if (hash_object_payload(content) != part_hashes[index])
-          return make_error("object_damaged", "its {} bytes do not have the hash in its key", content.size());
-        file->write_at(index * snapshot_part_size, content);
-        return {};
+      return read_any_copy(stores_, keys_.get_part_key(part_hashes[index]), [&](ByteSpan content) {
+        return check_snapshot_part(content, part_hashes[index]).map([&] {
+          file->write_at(index * snapshot_part_size, content);
+        });
       });
     };
     return run_fallible_tasks(pool_, part_hashes.size(), download_part).map([&] { file->sync(); });
   }
 
+  Result<BlockKey> read_key(Height height) const {
+    return read_header(height).map(
+        [](const BlockHeader& header) { return BlockKey{header.height, header.ordering_id}; });
+  }
+
+  /// Returns false if an interrupted download has left a block that a recovery must not find, or that is not needed.
+  bool has_only_needed_blocks(const BlockStore& block_store, Height first_height) const {
+    const auto is_needed = [&](const BlockKey& key) {
+      return first_height <= key.height && key.height <= get_last_height() && read_key(key.height) == key;
+    };
+    for (auto keys = block_store.list_next_blocks(1); !keys.empty();
+         keys = block_store.list_next_blocks(keys.back().height + 1)) {
+      if (!std::ranges::all_of(keys, is_needed)) return false;
+    }
+    return true;
+  }
+
   Status download_blocks(Height first_height) {
-    const auto block_store = BlockStore::open(file_system_, directory_ / "blocks", chain_.chain_id);
+    auto block_store = BlockStore::open(file_system_, directory_ / "blocks", chain_.chain_id);
+    if (!block_store || !has_only_needed_blocks(**block_store, first_height)) {
+      block_store = nullptr;
+      fs::remove_all(directory_ / "blocks");
+      block_store = BlockStore::open(file_system_, directory_ / "blocks", chain_.chain_id);
+    }
     PROOFLEDGER_RETURN_IF_ERROR(block_store);
     for (; first_height <= get_last_height(); first_height += object_step_block_count) {
       std::vector<OrderedBlockPtr> blocks(std::min(object_step_block_count, get_last_height() - first_height + 1));
       const Status status = run_fallible_tasks(pool_, blocks.size(), [&](size_t index) -> Status {
-        const auto header = read_header(first_height + index);
-        PROOFLEDGER_RETURN_IF_ERROR(header);
-        return read_block({header->height, header->ordering_id}).map([&](OrderedBlockPtr block) {
-          blocks[index] = std::move(block);
-        });
+        const auto key = read_key(first_height + index);
+        PROOFLEDGER_RETURN_IF_ERROR(key);
+        if ((*block_store)->has_intact_record(*key)) return {};
+        auto block = read_block(*key);
+        if (!block && is_object_damage(block.error()))
+          block.error().message += fmt::format(". A --height below {} omits it, and all later blocks", key->height);
+        return block.map([&](const OrderedBlockPtr& value) { blocks[index] = value; });
       });
       PROOFLEDGER_RETURN_IF_ERROR(status);
-      (*block_store)->append_blocks(blocks);
+      std::erase(blocks, nullptr);
+      if (!blocks.empty()) (*block_store)->append_blocks(blocks);
     }
     return {};
   }
@@ -217,21 +264,32 @@ class Download {
 
 Result<DownloadReport> download_backup(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain,
                                        const DownloadOptions& options) {
-  PROOFLEDGER_RETURN_IF_ERROR(check_output_is_empty(options.output_directory));
+  const fs::path marker_path = options.output_directory / partial_marker_name;
+  const auto check_output = [&] {
+    const bool is_partial = fs::exists(marker_path) && !fs::exists(options.output_directory / backup_manifest_name);
+    return is_partial ? Status() : check_output_is_empty(options.output_directory);
+  };
+  PROOFLEDGER_RETURN_IF_ERROR(check_output());
   auto branch = select_branch(stores, *chain, options.head);
   PROOFLEDGER_RETURN_IF_ERROR(branch);
   if (const Height height = branch->run_names.back().height; options.height > height)
     return make_error("history_missing", "the stores end at height {}, expected at least {}", height, options.height);
-  create_output_directory(options.output_directory);
+  const auto lock = DataDirectoryLock::acquire(options.output_directory);
+  PROOFLEDGER_RETURN_IF_ERROR(lock);
+  // Another download may have ended meanwhile.
+  PROOFLEDGER_RETURN_IF_ERROR(check_output());
+  prepare_output_directory(options.output_directory);
   const auto last_header = Download(stores, chain, options).write_data_directory(*branch);
   PROOFLEDGER_RETURN_IF_ERROR(last_header);
   BackupReport report;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(options.output_directory)) {
+  for (const fs::directory_entry& entry :
+       fs::recursive_directory_iterator(options.output_directory / backup_data_name)) {
     if (entry.is_regular_file())
       report.manifest[entry.path().lexically_relative(options.output_directory)] = hash_backup_file(entry.path());
   }
   report.inventory = read_backup_inventory(options.output_directory, report.manifest);
   write_backup_manifest(get_native_file_system(), options.output_directory, report.manifest);
+  fs::remove(marker_path);
   return DownloadReport{std::move(report), std::move(*branch), *last_header};
 }
 

@@ -9,7 +9,7 @@
 namespace proofledger {
 
 struct DownloadOptions {
-  /// It must be missing or empty.
+  /// It must be missing, empty, or that of an interrupted download, whose blocks are reused.
   std::filesystem::path output_directory;
   /// The branch to download. By default, select_branch() takes the newest.
   std::optional<HeaderName> head;

@@ -30,40 +30,55 @@ constexpr std::array holder_checks{
 /// The same as in the alert ProofledgerShippingBehind.
 constexpr uint64_t shipping_lag_max_ms = 10'000;
 
-void collect_lagging_stores(const NodeReport& holder, std::set<std::string>& store_names) {
+/// The stores for which some holder's status has a number above a limit.
+struct AffectedStores {
+  std::set<std::string> store_names;
+  std::vector<std::string> holder_names;
+};
+
+AffectedStores find_affected_stores(std::span<const NodeReport> reports, std::string_view total_name,
+                                    std::string_view suffix, uint64_t value_max) {
   constexpr std::string_view prefix = "object_store_";
-  constexpr std::string_view suffix = "_lag_ms";
-  for (const auto& field : holder.status) {
-    const std::string_view name = field.key();
-    if (name.starts_with(prefix) && name.ends_with(suffix) && get_number(holder, name) > shipping_lag_max_ms)
-      store_names.insert(make_printable(name.substr(prefix.size(), name.size() - prefix.size() - suffix.size())));
+  AffectedStores result;
+  for (const NodeReport& holder : reports) {
+    if (get_number(holder, total_name) > value_max) result.holder_names.push_back(get_node_name(holder));
+    for (const auto& field : holder.status) {
+      const std::string_view name = field.key();
+      if (!name.starts_with(prefix) || !name.ends_with(suffix) || get_number(holder, name) <= value_max) continue;
+      result.store_names.insert(
+          make_printable(name.substr(prefix.size(), name.size() - prefix.size() - suffix.size())));
+    }
   }
+  return result;
 }
 
 }  // namespace
 
 std::vector<Finding> list_object_store_findings(std::span<const NodeReport> reports) {
-  Finding lag{.code = "shipping_behind"};
-  Finding damage{.code = "objects_damaged"};
-  std::set<std::string> store_names;
+  const AffectedStores lag = find_affected_stores(reports, "shipping_lag_ms", "_lag_ms", shipping_lag_max_ms);
+  const AffectedStores damage = find_affected_stores(reports, "unrepaired_object_height", "_unrepaired_height", 0);
+  const AffectedStores fork = find_affected_stores(reports, "conflicting_object_heads", "_conflicting_heads", 0);
   uint64_t damaged_height = 0;
-  for (const NodeReport& report : reports) {
-    collect_lagging_stores(report, store_names);
-    if (get_number(report, "shipping_lag_ms") > shipping_lag_max_ms) lag.nodes.push_back(get_node_name(report));
-    if (const uint64_t height = get_number(report, "unrepaired_object_height"); height != 0) {
-      damaged_height = height;
-      damage.nodes.push_back(get_node_name(report));
-    }
-  }
-  lag.message = fmt::format(
-      "Object stores are over {} s behind the chain: {}. The logs of {} name any failure. Until they catch up, a "
-      "restore from them loses more blocks.",
-      shipping_lag_max_ms / 1000, fmt::join(store_names, ", "), format_names(lag.nodes));
-  damage.message = fmt::format(
-      "An object of height {} is missing or damaged, and {} cannot replace it. Bring back the other stores, or copy "
-      "the object from one that has it. Erase no disk or backup.",
-      damaged_height, format_names(damage.nodes));
-  std::vector findings{std::move(lag), std::move(damage)};
+  for (const NodeReport& report : reports)
+    damaged_height = std::max(damaged_height, get_number(report, "unrepaired_object_height"));
+  std::vector<Finding> findings{
+      {"shipping_behind",
+       fmt::format(
+           "Object stores have been behind the chain, unreadable or under repair for over {} s: {}. The logs of "
+           "{} name any failure. Until that ends, a restore from them loses more blocks, or fails.",
+           shipping_lag_max_ms / 1000, fmt::join(lag.store_names, ", "), format_names(lag.holder_names)),
+       lag.holder_names},
+      {"objects_damaged",
+       fmt::format("An object of height {} is missing or damaged, and {} cannot replace it. Damaged stores: {}. Bring "
+                   "back the other stores, or copy the object from one that has it. Erase no disk or backup.",
+                   damaged_height, format_names(damage.holder_names), fmt::join(damage.store_names, ", ")),
+       damage.holder_names},
+      {"object_heads_conflict",
+       fmt::format("A download would fail, because stores have a head that is unreadable or conflicts with this chain: "
+                   "{}. The logs of {} name it. If it is from a rehearsal, delete that object. Otherwise blocks may "
+                   "have been lost: download it with --head, and reconcile first.",
+                   fmt::join(fork.store_names, ", "), format_names(fork.holder_names)),
+       fork.holder_names}};
   std::erase_if(findings, [](const Finding& finding) { return finding.nodes.empty(); });
   return findings;
 }

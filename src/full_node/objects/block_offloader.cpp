@@ -56,4 +56,27 @@ Result<bool> BlockOffloader::offload_next_blocks(std::span<const ShippedStore> s
   return last_failure.map([] { return false; });
 }
 
+Status BlockOffloader::fetch_back_next_blocks(const HeaderStore& header_store) {
+  const Height last_height = block_store_.get_offloaded_height();
+  const Height lower_height = round_down_to_object_segment(last_height - 1);
+  std::vector<BlockKey> keys;
+  for (Height height = std::max(lower_height, header_store.get_pruned_height()) + 1;
+       height <= last_height && keys.size() < object_step_block_count; ++height) {
+    const auto header = header_store.read_header(height);
+    PROOFLEDGER_RETURN_IF_ERROR(header);
+    if (const BlockKey key{height, header->ordering_id}; !block_store_.has_block(key)) keys.push_back(key);
+  }
+  if (keys.empty()) {
+    block_store_.lower_offloaded_height(lower_height);
+    return {};
+  }
+  std::vector<OrderedBlockPtr> blocks(keys.size());
+  const auto fetch_block = [&](size_t index) {
+    return block_store_.fetch_block(keys[index], 1).map([&](OrderedBlockPtr block) {
+      blocks[index] = std::move(block);
+    });
+  };
+  return run_fallible_tasks(pool_, keys.size(), fetch_block).map([&] { block_store_.append_blocks(blocks); });
+}
+
 }  // namespace proofledger

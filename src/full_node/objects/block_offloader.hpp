@@ -23,6 +23,9 @@ class BlockOffloader {
   /// Verifies the next blocks up to `height_max`, and deletes their segment if they end it. Returns false if there is
   /// nothing to do until the arguments change.
   Result<bool> offload_next_blocks(std::span<const ShippedStore> stores, Height height_max);
+  /// Stores the next blocks of the last offloaded segment again, and lowers the offloaded height once it has all. Fails
+  /// with "not_found" if no store delivers one.
+  Status fetch_back_next_blocks(const HeaderStore& header_store);
   /// Returns the number of heights up to the last `height_max` that are not deleted yet. Thread-safe.
   uint64_t get_overdue_count() const { return overdue_count_; }
 

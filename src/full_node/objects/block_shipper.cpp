@@ -90,6 +90,7 @@ Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<con
     const auto name = find_shipped_segment(final_height);
     PROOFLEDGER_RETURN_IF_ERROR(name);
     shipped_name_ = *name;
+    const std::lock_guard lock(head_mutex_);
     written_head_.name = {};
   }
   bool is_head_allowed = false;
@@ -106,8 +107,10 @@ Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<con
   if (splits_recovery(shipped_name_->height, final_height, generations)) return written_head_.name.height;
   const uint64_t generation = generations.empty() ? 0 : generations.back().number;
   const ChainHead head{std::max(generation, written_head_.generation), *shipped_name_};
-  if (head != written_head_ && head.name.height != 0) {
+  if ((head != written_head_ || is_head_lost_) && head.name.height != 0) {
     PROOFLEDGER_RETURN_IF_ERROR(write_object(head_key_, seal_object(encode(head))));
+    if (is_head_lost_.exchange(false)) ++repair_count_;
+    const std::lock_guard lock(head_mutex_);
     written_head_ = head;
   }
   return shipped_name_->height;
@@ -172,25 +175,69 @@ Status BlockShipper::write_object(const std::string& key, const Bytes& content) 
   return store_.write_object(key, content).map([&] { uploaded_size_ += content.size(); });
 }
 
-Status BlockShipper::verify_or_repair(const std::function<Status()>& verify, const std::function<Status()>& upload) {
-  if (Status status = verify(); status || !is_object_damage(status.error())) return status;
-  return upload().and_then(verify).map([this] { ++repair_count_; });
+HeaderName BlockShipper::get_head_name() const {
+  const std::lock_guard lock(head_mutex_);
+  return written_head_.name;
+}
+
+void BlockShipper::request_head_repair() {
+  is_head_lost_ = true;
+}
+
+template <typename Decode>
+std::invoke_result_t<Decode, ByteSpan> BlockShipper::verify_or_repair(const std::string& key, const Decode& decode,
+                                                                      const std::function<Status()>& upload) {
+  if (auto value = read_verified_object(store_, key, decode); value || !is_object_damage(value.error())) return value;
+  Status status = upload();
+  if (!status && status.error().code == "shipping_blocked") {
+    ObjectStores sources = chain_.block_store.get_stores();
+    std::erase_if(sources, [&](const auto& store) { return store.get() == &store_ || !store->is_reachable(); });
+    const auto copy = read_any_copy(sources, key, [&](ByteSpan content) {
+      return decode(content).map([&](const auto&) { return Bytes(content.begin(), content.end()); });
+    });
+    if (copy) status = write_object(key, *copy);
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(status);
+  auto value = read_verified_object(store_, key, decode);
+  if (value) ++repair_count_;
+  return value;
+}
+
+Status BlockShipper::verify_range(const std::string& key, ByteSpan content) {
+  const ByteRange range{content.size() / 2, content.size() / 4};
+  const auto part = store_.read_object(key, range);
+  if (!part && !is_object_damage(part.error())) return tl::unexpected(part.error());
+  if (part && std::ranges::equal(*part, content.subspan(range.offset, range.size))) return {};
+  return make_error("object_store_failed", "store {} does not deliver the {} bytes at offset {} of {}",
+                    store_.get_name(), range.size, range.offset, key);
+}
+
+Status BlockShipper::verify_block(const BlockKey& key) {
+  // The support of ranges belongs to the store, so a sample shows it.
+  const bool is_sample = key.height % object_step_block_count == 1;
+  const std::string object_key = keys_.get_block_key(key);
+  const auto decode = [&](ByteSpan content) {
+    return decode_block_object(content, key).map([&](const OrderedBlockPtr&) {
+      return is_sample ? Bytes(content.begin(), content.end()) : Bytes();
+    });
+  };
+  const Result<Bytes> content = verify_or_repair(object_key, decode, [&] { return upload_block(key); });
+  PROOFLEDGER_RETURN_IF_ERROR(content);
+  return is_sample ? verify_range(object_key, *content) : Status();
+}
+
+Result<HeaderRun> BlockShipper::verify_run(const HeaderName& name) {
+  return verify_or_repair(
+      keys_.get_run_key(name), [&](ByteSpan content) { return decode_header_run(content, name); },
+      [&] { return upload_run(round_down_to_object_segment(name.height - 1) + 1, name); });
 }
 
 Status BlockShipper::verify_height(Height height) {
   const auto header = chain_.header_store.read_header(height);
   PROOFLEDGER_RETURN_IF_ERROR(header);
-  const BlockKey key{height, header->ordering_id};
-  Status block_status =
-      verify_or_repair([&] { return read_block_object(store_, keys_, key).map([](const OrderedBlockPtr&) {}); },
-                       [&] { return upload_block(key); });
+  Status block_status = verify_block({height, header->ordering_id});
   if (!block_status || height % object_segment_height_count != 0) return block_status;
-  const HeaderName name = make_header_name(*header);
-  const auto check_run = [&](ByteSpan content) {
-    return decode_header_run(content, name).map([](const HeaderRun&) {});
-  };
-  return verify_or_repair([&] { return read_verified_object(store_, keys_.get_run_key(name), check_run); },
-                          [&] { return upload_run(height, name); });
+  return verify_run(make_header_name(*header)).map([](const HeaderRun&) {});
 }
 
 }  // namespace proofledger

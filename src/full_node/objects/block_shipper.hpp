@@ -34,16 +34,25 @@ class BlockShipper {
   /// Ships the next blocks up to `final_height`, whose state has `generations`. Returns the height up to which the
   /// store has the chain. Fails with "shipping_blocked" if this holder lacks what is next. One call at a time.
   Result<Height> ship_next_blocks(Height final_height, std::span<const Generation> generations);
-  /// Reads back the block at the shipped `height`, and the run that ends a segment there. Replaces each if it is
-  /// missing or damaged, and reads it back again. Thread-safe.
-  Status verify_height(Height height);
 
+  // The rest is thread-safe. Each verify function reads a shipped object back. It replaces one that is missing or
+  // damaged, from this holder or another store, and reads it again. Without a copy, it fails with "shipping_blocked".
+
+  Status verify_block(const BlockKey& key);
+  Result<HeaderRun> verify_run(const HeaderName& name);
+  /// Verifies the block at `height`, and the run that ends a segment there.
+  Status verify_height(Height height);
+  /// Also works for the pruned height.
+  Result<HeaderName> read_header_name(Height height) const;
+  const std::string& get_head_key() const { return head_key_; }
+  /// Returns the name in the last head that was written.
+  HeaderName get_head_name() const;
+  /// Makes the next step write the head, which the store has lost.
+  void request_head_repair();
   uint64_t get_uploaded_size() const { return uploaded_size_; }
   uint64_t get_repair_count() const { return repair_count_; }
 
  private:
-  /// Also works for the pruned height.
-  Result<HeaderName> read_header_name(Height height) const;
   Result<bool> has_run(const HeaderName& name) const;
   /// Returns the last segment end, up to `final_height`, whose run the store has.
   Result<HeaderName> find_shipped_segment(Height final_height) const;
@@ -58,7 +67,12 @@ class BlockShipper {
   /// Uploads the run that ends at `last_name`. It starts at `first_height` unless it ends a segment.
   Status upload_run(Height first_height, const HeaderName& last_name);
   Status write_object(const std::string& key, const Bytes& content);
-  Status verify_or_repair(const std::function<Status()>& verify, const std::function<Status()>& upload);
+  /// Reads a range of the intact object at `key`, as queries do, and compares it with `content`.
+  Status verify_range(const std::string& key, ByteSpan content);
+  /// Returns the Result of `decode` for the object at `key`.
+  template <typename Decode>
+  std::invoke_result_t<Decode, ByteSpan> verify_or_repair(const std::string& key, const Decode& decode,
+                                                          const std::function<Status()>& upload);
 
   const LocalChain chain_;
   const ObjectKeys& keys_ = chain_.block_store.get_keys();
@@ -66,7 +80,10 @@ class BlockShipper {
   const std::string head_key_;
   WorkerPool pool_{object_request_count_max};
   std::optional<HeaderName> shipped_name_;
+  /// Only ship_next_blocks() changes `written_head_`, and reads it without this.
+  mutable std::mutex head_mutex_;
   ChainHead written_head_;
+  std::atomic<bool> is_head_lost_ = false;
   /// The results of find_start_end(), by the number of the generation.
   std::map<uint64_t, Height> start_end_heights_;
   std::atomic<uint64_t> uploaded_size_ = 0;

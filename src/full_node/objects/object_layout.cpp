@@ -72,6 +72,11 @@ Result<ByteSpan> unseal_object(ByteSpan content) {
   return make_error("object_damaged", "its {} bytes do not match their checksum", content.size());
 }
 
+Status check_snapshot_part(ByteSpan content, const Hash& part_hash) {
+  if (hash_object_payload(content) == part_hash) return {};
+  return make_error("object_damaged", "its {} bytes do not have the hash in its key", content.size());
+}
+
 Result<OrderedBlockPtr> decode_block_object(ByteSpan content, const BlockKey& key) {
   const auto payload = unseal_object(content);
   PROOFLEDGER_RETURN_IF_ERROR(payload);

@@ -101,6 +101,7 @@ Result<Value> decode_object(ByteSpan content) {
   });
 }
 
+Status check_snapshot_part(ByteSpan content, const Hash& part_hash);
 /// Checks the data against `key`.
 Result<OrderedBlockPtr> decode_block_object(ByteSpan content, const BlockKey& key);
 /// Checks the hash chain against `name`, and that each hand-over has one of the headers. Verifies no signature.

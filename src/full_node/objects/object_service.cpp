@@ -1,6 +1,8 @@
 #include "objects/object_service.hpp"
 
+#include "availability/peer_table.hpp"
 #include "base/hex.hpp"
+#include "net/printable.hpp"
 #include "objects/object_reads.hpp"
 
 namespace proofledger {
@@ -9,6 +11,8 @@ namespace {
 /// Also the delay after a failure. Each step that ships blocks writes two more objects.
 constexpr Duration step_interval = 1s;
 constexpr Duration warning_interval = 10s;
+/// A shorter outage of a store makes no holder fetch its offloaded blocks back.
+constexpr Duration store_loss_timeout = 30min;
 
 std::string draw_head_name(RandomSource& random) {
   std::array<uint8_t, 16> bytes{};
@@ -37,8 +41,10 @@ ObjectService::Destination::Destination(const Dependencies& dependencies, std::s
     : store(std::move(object_store)),
       block_shipper(dependencies.chain, *store, draw_head_name(dependencies.runtime.random)),
       snapshot_shipper(dependencies.chain, *store, dependencies.runtime.file_system, dependencies.snapshot_directory),
-      queue(dependencies.runtime.scheduler.create_job_queue("object-ship", 2)),
-      current_time(dependencies.runtime.scheduler.get_time()) {}
+      scrubber(dependencies.chain, store, block_shipper, dependencies.runtime.random.draw_uint64()),
+      queue(dependencies.runtime.scheduler.create_job_queue("object-ship", 3)),
+      current_time(dependencies.runtime.scheduler.get_time()),
+      copy_time(current_time) {}
 
 ObjectService::ObjectService(Dependencies dependencies) : dependencies_(std::move(dependencies)) {
   for (const auto& store : block_store_.get_stores()) destinations_.emplace_back(dependencies_, store);
@@ -46,9 +52,9 @@ ObjectService::ObjectService(Dependencies dependencies) : dependencies_(std::mov
     for (Destination& destination : destinations_) {
       ship_blocks(destination);
       ship_snapshot(destination);
+      scrub_objects(destination);
     }
-    scrub_objects();
-    if (dependencies_.settings.local_block_count != 0) offload_blocks();
+    update_offloaded_blocks();
   });
 }
 
@@ -73,7 +79,7 @@ void ObjectService::ship_blocks(Destination& destination) {
         if (height) {
           destination.shipped_height = *height;
           const bool is_current = *height >= state.height;
-          if (is_current) destination.current_time = start_time;
+          if (is_current && !destination.is_damaged) destination.current_time = start_time;
           delay = is_current ? std::max<Duration>(0s, start_time + step_interval - scheduler_.get_time()) : 0s;
         }
         scheduler_.schedule(delay, [this, &destination] { ship_blocks(destination); });
@@ -85,7 +91,9 @@ void ObjectService::ship_snapshot(Destination& destination) {
     scheduler_.schedule(delay, [this, &destination] { ship_snapshot(destination); });
   };
   const Height height = dependencies_.get_final_state().snapshot_height;
-  if (height <= destination.snapshot_height || destination.is_failing) return continue_after(step_interval);
+  if (destination.is_failing) return continue_after(step_interval);
+  if (height <= destination.snapshot_height || scheduler_.get_time() < destination.next_snapshot_time)
+    return destination.snapshot_height == 0 ? continue_after(step_interval) : verify_snapshot(destination);
   run_job(
       destination.queue, [&destination, height] { return destination.snapshot_shipper.ship_next_parts(height); },
       [this, &destination, continue_after](const Result<std::optional<Height>>& shipped_height) {
@@ -94,17 +102,78 @@ void ObjectService::ship_snapshot(Destination& destination) {
           return continue_after(step_interval);
         }
         destination.snapshot_height = shipped_height->value_or(destination.snapshot_height);
-        continue_after(*shipped_height ? dependencies_.settings.snapshot_interval : 0s);
+        if (*shipped_height)
+          destination.next_snapshot_time = scheduler_.get_time() + dependencies_.settings.snapshot_interval;
+        continue_after(0s);
+      });
+}
+
+void ObjectService::verify_snapshot(Destination& destination) {
+  run_job(
+      destination.queue, [&destination] { return destination.snapshot_shipper.verify_next_parts(); },
+      [this, &destination](const Status& status) {
+        if (!status) record_failure("scrubbing a snapshot", status.error());
+        if (!status && is_object_damage(status.error())) {
+          destination.snapshot_height = 0;
+          destination.next_snapshot_time = TimePoint::min();
+        }
+        scheduler_.schedule(step_interval, [this, &destination] { ship_snapshot(destination); });
       });
 }
 
 std::vector<ShippedStore> ObjectService::list_working_stores() {
   std::vector<ShippedStore> stores;
   for (Destination& destination : destinations_) {
-    if (!destination.is_failing)
+    if (destination.is_working())
       stores.push_back({destination.store, &destination.block_shipper, destination.shipped_height});
   }
   return stores;
+}
+
+size_t ObjectService::count_offloaded_copies() {
+  return count_shipped_copies(list_working_stores(), block_store_.get_offloaded_height());
+}
+
+bool ObjectService::has_lost_stores() {
+  const TimePoint now = scheduler_.get_time();
+  ObjectStores stores;
+  for (Destination& destination : destinations_) {
+    if (destination.is_working() && destination.shipped_height >= block_store_.get_offloaded_height())
+      destination.copy_time = now;
+    if (now - destination.copy_time < store_loss_timeout) stores.push_back(destination.store);
+  }
+  return count_failure_domains(stores) < block_copy_count_min;
+}
+
+void ObjectService::update_offloaded_blocks() {
+  const bool are_stores_lost = has_lost_stores();
+  if (!are_stores_lost && dependencies_.settings.local_block_count != 0) return offload_blocks();
+  const Height first_height = dependencies_.chain.header_store.get_pruned_height() + 1;
+  const Height last_height = block_store_.get_offloaded_height();
+  if (are_stores_lost && first_height <= last_height && dependencies_.lacks_copies(first_height, last_height))
+    return fetch_back_blocks();
+  scheduler_.schedule(step_interval, [this] { update_offloaded_blocks(); });
+}
+
+void ObjectService::fetch_back_blocks() {
+  const Height last_height = block_store_.get_offloaded_height();
+  const Height lower_height = round_down_to_object_segment(last_height - 1);
+  // The value is true if the other holders must deliver the segment.
+  const auto fetch_blocks = [this, lower_height,
+                             has_sources =
+                                 dependencies_.has_local_copies(lower_height + 1, last_height)]() -> Result<bool> {
+    if (!block_store_.has_free_space()) return make_error("shipping_blocked", "under a tenth of the disk is free");
+    const Status status = offloader_.fetch_back_next_blocks(dependencies_.chain.header_store);
+    if (status || !has_sources) return status.map([] { return false; });
+    block_store_.lower_offloaded_height(lower_height);
+    return true;
+  };
+  run_job(maintenance_queue_, fetch_blocks, [this, lower_height, last_height](const Result<bool>& needs_holders) {
+    if (!needs_holders) record_failure("fetching offloaded blocks back", needs_holders.error());
+    if (needs_holders.value_or(false)) dependencies_.mark_missing(lower_height + 1, last_height);
+    // The pause lets the holders deliver a segment before the next check of the free space.
+    scheduler_.schedule(needs_holders.value_or(true) ? step_interval : 0s, [this] { update_offloaded_blocks(); });
+  });
 }
 
 void ObjectService::offload_blocks() {
@@ -117,51 +186,43 @@ void ObjectService::offload_blocks() {
       [this, stores = list_working_stores(), height_max] { return offloader_.offload_next_blocks(stores, height_max); },
       [this](const Result<bool>& has_progressed) {
         if (!has_progressed) record_failure("offloading", has_progressed.error());
-        scheduler_.schedule(has_progressed.value_or(false) ? 0s : step_interval, [this] { offload_blocks(); });
+        scheduler_.schedule(has_progressed.value_or(false) ? 0s : step_interval, [this] { update_offloaded_blocks(); });
       });
 }
 
-void ObjectService::scrub_objects() {
-  const Height pruned_height = dependencies_.chain.header_store.get_pruned_height();
-  const std::vector<ShippedStore> stores = list_working_stores();
-  Height last_height = pruned_height;
-  for (const ShippedStore& entry : stores) last_height = std::max(last_height, entry.shipped_height);
-  if (last_height == pruned_height) return scheduler_.schedule(step_interval, [this] { scrub_objects(); });
-  std::optional<Height> height = block_store_.take_damaged_height();
-  if (unrepaired_height_ <= pruned_height) unrepaired_height_ = 0;
-  retries_repair_ = !height && !retries_repair_ && unrepaired_height_ != 0;
-  if (retries_repair_) height = unrepaired_height_;
-  if (!height) {
-    scrub_position_ = scrub_position_ % (last_height - pruned_height) + 1;
-    height = pruned_height + scrub_position_;
+void ObjectService::scrub_objects(Destination& destination) {
+  while (const std::optional<Height> height = block_store_.take_damaged_height()) {
+    for (Destination& other : destinations_) other.suspect_heights.insert(*height);
   }
-  // The value is true if an object was repaired.
-  const auto verify_copies = [stores, height = *height]() -> Result<bool> {
-    Result<bool> result = false;
-    for (const auto& [store, shipper, shipped_height] : stores) {
-      if (shipped_height < height) continue;
-      const uint64_t repair_count = shipper->get_repair_count();
-      if (const Status status = shipper->verify_height(height); !status) result = tl::unexpected(status.error());
-      if (result && shipper->get_repair_count() != repair_count) result = true;
-    }
-    return result;
-  };
-  const bool covers_all_stores = stores.size() == destinations_.size();
-  run_job(maintenance_queue_, verify_copies,
-          [this, height = *height, covers_all_stores](const Result<bool>& has_repaired) {
-            if (has_repaired) {
-              if (height == unrepaired_height_ && covers_all_stores) unrepaired_height_ = 0;
-            } else {
-              const Error& error = has_repaired.error();
-              record_failure("scrubbing", error);
-              if (error.code == "shipping_blocked" || is_object_damage(error)) unrepaired_height_ = height;
-            }
-            if (has_repaired.value_or(false))
-              dependencies_.runtime.logger.warn("repaired an object of height {}", height);
-            // Damage often continues, and is then repaired at full speed.
-            scheduler_.schedule(has_repaired.value_or(false) ? 0s : dependencies_.settings.scrub_interval,
-                                [this] { scrub_objects(); });
-          });
+  const FinalState state = dependencies_.get_final_state();
+  const uint64_t generation = state.generations.empty() ? 0 : state.generations.back().number;
+  run_job(
+      destination.queue,
+      [&destination, height = state.height, generation, heights = std::exchange(destination.suspect_heights, {})] {
+        return destination.scrubber.run_step(height, generation, heights);
+      },
+      [this, &destination, start_time = scheduler_.get_time()](const Result<StoreScrubber::Report>& report) {
+        const std::string& name = destination.store->get_name();
+        spdlog::logger& logger = dependencies_.runtime.logger;
+        destination.is_damaged = !report || report->has_repaired || report->unrepaired_height != 0;
+        Duration delay = step_interval;
+        if (report) {
+          if (report->has_repaired && !destination.scrub_report.has_repaired)
+            logger.warn("repairing objects in store {}", name);
+          for (const std::string& key : report->conflicting_head_keys) {
+            if (std::ranges::count(destination.scrub_report.conflicting_head_keys, key) == 0)
+              logger.error("{} in store {} is unreadable, or conflicts with this holder's chain", make_printable(key),
+                           name);
+          }
+          destination.scrub_report = *report;
+          // Damage often continues, and is then repaired at full speed.
+          const Duration interval = report->has_repaired ? 0s : dependencies_.settings.scrub_interval;
+          delay = std::max<Duration>(0s, start_time + interval - scheduler_.get_time());
+        } else {
+          record_failure("scrubbing object store " + name, report.error());
+        }
+        scheduler_.schedule(delay, [this, &destination] { scrub_objects(destination); });
+      });
 }
 
 void ObjectService::fetch_reads(const RemoteReadsPtr& reads, Callback on_done) {
@@ -201,8 +262,13 @@ void ObjectService::add_status(NodeStatus& status) const {
     numbers[prefix + "_uploaded_bytes_total"] =
         destination.block_shipper.get_uploaded_size() + destination.snapshot_shipper.get_uploaded_size();
     numbers["shipping_lag_ms"] = std::max(numbers["shipping_lag_ms"], lag_ms);
+    const StoreScrubber::Report& report = destination.scrub_report;
+    numbers[prefix + "_scrub_passes_total"] = report.pass_count;
+    numbers[prefix + "_unrepaired_height"] = report.unrepaired_height;
+    numbers[prefix + "_conflicting_heads"] = report.conflicting_head_keys.size();
+    numbers["unrepaired_object_height"] = std::max(numbers["unrepaired_object_height"], report.unrepaired_height);
+    numbers["conflicting_object_heads"] += report.conflicting_head_keys.size();
   }
-  numbers["unrepaired_object_height"] = unrepaired_height_;
   numbers["offloaded_height"] = block_store_.get_offloaded_height();
   numbers["offloadable_blocks"] = offloader_.get_overdue_count();
   numbers["object_failures_total"] = failure_count_;

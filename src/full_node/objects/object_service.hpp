@@ -6,6 +6,7 @@
 #include "objects/block_offloader.hpp"
 #include "objects/settings.hpp"
 #include "objects/snapshot_shipper.hpp"
+#include "objects/store_scrubber.hpp"
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
 
@@ -30,12 +31,20 @@ class ObjectService {
     std::filesystem::path snapshot_directory;
     /// The constructor does not call it.
     std::function<FinalState()> get_final_state;
+    /// Returns true if a block from `first_height` to `last_height` has too few copies, on holders and in stores.
+    std::function<bool(Height first_height, Height last_height)> lacks_copies;
+    /// Returns true if each of those blocks is on the disk of a live holder.
+    std::function<bool(Height first_height, Height last_height)> has_local_copies;
+    /// Gets heights that are no longer offloaded, and whose blocks this holder may lack.
+    std::function<void(Height first_height, Height last_height)> mark_missing;
   };
 
   explicit ObjectService(Dependencies dependencies);
 
   /// Like RemoteReadClient::fetch_reads(), with the indexes of stores instead of holders.
   void fetch_reads(const RemoteReadsPtr& reads, Callback on_done);
+  /// Returns the number of failure domains in which a store has the offloaded blocks, and has passed its last check.
+  size_t count_offloaded_copies();
   void add_status(NodeStatus& status) const;
 
  private:
@@ -45,20 +54,37 @@ class ObjectService {
     std::shared_ptr<ObjectStore> store;
     BlockShipper block_shipper;
     SnapshotShipper snapshot_shipper;
-    /// One thread for each shipper.
+    StoreScrubber scrubber;
+    /// One thread for each shipper, and one for the scrubber.
     JobQueue& queue;
     Height shipped_height = 0;
     Height snapshot_height = 0;
-    /// The store has every block that was final here at this time.
+    TimePoint next_snapshot_time = TimePoint::min();
+    /// The store has every block that was final here at this time, and no damage was known.
     TimePoint current_time;
+    /// The last time at which it counted as a copy of the offloaded blocks.
+    TimePoint copy_time;
     bool is_failing = false;
+    /// The last step of the scrubber has failed, or found damage.
+    bool is_damaged = false;
+    StoreScrubber::Report scrub_report;
+    /// Those in which a reader has found damage, in some store.
+    std::set<Height> suspect_heights;
+
+    bool is_working() const { return !is_failing && !is_damaged; }
   };
 
   void ship_blocks(Destination& destination);
   void ship_snapshot(Destination& destination);
+  void verify_snapshot(Destination& destination);
+  void scrub_objects(Destination& destination);
+  /// Offloads blocks or, after a loss of stores, fetches them back.
+  void update_offloaded_blocks();
   void offload_blocks();
-  void scrub_objects();
-  /// Returns the stores whose last shipping step has succeeded.
+  void fetch_back_blocks();
+  /// Returns true if too few stores are configured, or have been copies of the offloaded blocks recently.
+  bool has_lost_stores();
+  /// Returns the stores whose last steps of shipping and scrubbing have succeeded.
   std::vector<ShippedStore> list_working_stores();
   void record_failure(std::string_view activity, const Error& error);
 
@@ -67,14 +93,8 @@ class ObjectService {
   OffloadingBlockStore& block_store_ = dependencies_.chain.block_store;
   std::list<Destination> destinations_;
   BlockOffloader offloader_{block_store_};
-  /// One thread offloads, and one scrubs.
-  JobQueue& maintenance_queue_ = scheduler_.create_job_queue("object-verify", 2);
+  JobQueue& maintenance_queue_ = scheduler_.create_job_queue("object-verify", 1);
   JobQueue& read_queue_ = scheduler_.create_job_queue("object-read", object_request_count_max);
-  /// Scrubbing continues after it. It starts anywhere, so that a holder that restarts often covers all heights.
-  uint64_t scrub_position_ = dependencies_.runtime.random.draw_uint64() / 2;
-  /// The last height with a damaged object that could not be replaced, or 0. Every second scrubbing step retries it.
-  Height unrepaired_height_ = 0;
-  bool retries_repair_ = false;
   TimePoint next_warning_time_ = TimePoint::min();
   uint64_t failure_count_ = 0;
   uint64_t read_count_ = 0;

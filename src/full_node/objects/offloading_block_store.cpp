@@ -20,6 +20,17 @@ void OffloadingBlockStore::raise_offloaded_height(Height height) {
   offloaded_height_ = height;
 }
 
+void OffloadingBlockStore::lower_offloaded_height(Height height) {
+  write_offloaded_height(dependencies_.file_system, dependencies_.data_directory, dependencies_.chain_id, height);
+  offloaded_height_ = height;
+}
+
+bool OffloadingBlockStore::has_free_space() const {
+  std::error_code error;
+  const auto space = std::filesystem::space(dependencies_.data_directory / "blocks", error);
+  return !error && space.available >= space.capacity / 10;
+}
+
 void OffloadingBlockStore::report_damage(Height height) const {
   constexpr size_t damaged_height_count_max = 1024;
   const std::lock_guard lock(damage_mutex_);

@@ -29,6 +29,10 @@ class OffloadingBlockStore final : public BlockStore {
   const ObjectKeys& get_keys() const { return keys_; }
   /// Durable. It deletes no block. One thread at a time may call it.
   void raise_offloaded_height(Height height);
+  /// Like raise_offloaded_height(). The blocks above `height` are then missing unless the log has them.
+  void lower_offloaded_height(Height height);
+  /// Returns false if under a tenth of the log's volume is free.
+  bool has_free_space() const;
   /// Records that a store lacks an intact object for the block at `height`.
   void report_damage(Height height) const;
   std::optional<Height> take_damaged_height();

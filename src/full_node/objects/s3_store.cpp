@@ -16,12 +16,15 @@
 namespace proofledger {
 namespace {
 
-// A node that stops waits for its running requests, so these are below the stop timeout of its systemd unit.
-constexpr long stall_timeout_seconds = 4;
-constexpr long request_timeout_seconds = 20;
+constexpr Duration first_stall_timeout = 4s;
+constexpr Duration stall_timeout_max = 16s;
+/// libcurl counts a body as sent once socket buffers and proxies have it, and sees no progress while those drain.
+constexpr curl_off_t drained_bytes_per_second_min = 32 << 10;
+constexpr int stop_poll_interval_ms = 50;
 constexpr Duration first_retry_delay = 100ms;
 
 using Handle = std::unique_ptr<CURL, decltype([](CURL* handle) { curl_easy_cleanup(handle); })>;
+using MultiHandle = std::unique_ptr<CURLM, decltype([](CURLM* handle) { curl_multi_cleanup(handle); })>;
 using HeaderList = std::unique_ptr<curl_slist, decltype([](curl_slist* list) { curl_slist_free_all(list); })>;
 
 enum class Method : uint8_t { get, head, put };
@@ -41,8 +44,49 @@ struct Response {
 
   bool is_too_large() const { return result == CURLE_WRITE_ERROR; }
   bool has_status(long expected_status) const { return result == CURLE_OK && status == expected_status; }
-  bool is_transient_failure() const { return result == CURLE_OK ? status == 429 || status >= 500 : !is_too_large(); }
+  bool is_transient_failure() const {
+    if (result != CURLE_OK) return !is_too_large() && result != CURLE_ABORTED_BY_CALLBACK;
+    // S3 reports a stalled upload with status 400.
+    if (status == 400) return parse_s3_error_code(body) == "RequestTimeout";
+    return status == 408 || status == 429 || status >= 500;
+  }
 };
+
+/// `multi_handle` keeps the connection open between requests.
+struct Connection {
+  MultiHandle multi_handle{curl_multi_init()};
+  Handle handle{curl_easy_init()};
+};
+
+/// Performs the request of `connection.handle`, until it ends, stalls for `stall_timeout`, or `stop_token` stops.
+CURLcode run_transfer(const Connection& connection, Duration stall_timeout, const std::stop_token& stop_token) {
+  CURLM* multi_handle = connection.multi_handle.get();
+  CURL* handle = connection.handle.get();
+  if (curl_multi_add_handle(multi_handle, handle) != CURLM_OK) return CURLE_FAILED_INIT;
+  CURLcode result = CURLE_ABORTED_BY_CALLBACK;
+  std::pair<curl_off_t, curl_off_t> previous_sizes;
+  auto progress_time = std::chrono::steady_clock::now();
+  while (!stop_token.stop_requested()) {
+    int count = 0;
+    if (curl_multi_perform(multi_handle, &count) != CURLM_OK || count == 0) {
+      const CURLMsg* message = curl_multi_info_read(multi_handle, &count);
+      result = message != nullptr ? message->data.result : CURLE_FAILED_INIT;
+      break;
+    }
+    std::pair<curl_off_t, curl_off_t> sizes;
+    curl_easy_getinfo(handle, CURLINFO_SIZE_UPLOAD_T, &sizes.first);
+    curl_easy_getinfo(handle, CURLINFO_SIZE_DOWNLOAD_T, &sizes.second);
+    const auto now = std::chrono::steady_clock::now();
+    if (std::exchange(previous_sizes, sizes) != sizes) progress_time = now;
+    if (now - progress_time > stall_timeout + (sizes.first / drained_bytes_per_second_min * 1s)) {
+      result = CURLE_OPERATION_TIMEDOUT;
+      break;
+    }
+    curl_multi_poll(multi_handle, nullptr, 0, stop_poll_interval_ms, nullptr);
+  }
+  curl_multi_remove_handle(multi_handle, handle);
+  return result;
+}
 
 template <typename Value>
 void set_option(const Handle& handle, CURLoption option, Value value) {
@@ -85,10 +129,10 @@ std::string escape_query_value(const std::string& value) {
 
 class S3Store final : public ObjectStore {
  public:
-  S3Store(StoreConfig config, unsigned attempt_count)
+  S3Store(StoreConfig config, S3Options options)
       : config_(std::move(config)),
         key_prefix_(config_.prefix.empty() ? "" : config_.prefix + "/"),
-        attempt_count_(attempt_count) {}
+        options_(std::move(options)) {}
 
   const std::string& get_name() const override { return config_.name; }
   uint32_t get_failure_domain() const override { return config_.failure_domain; }
@@ -102,7 +146,13 @@ class S3Store final : public ObjectStore {
 
   Result<Bytes> read_object(const std::string& key, std::optional<ByteRange> range) override {
     Response response = send_request({Method::get, get_target(key), {}, range});
-    const bool has_content = response.has_status(range ? 206 : 200);
+    // HTTP lets a server ignore the range, and send the whole object.
+    if (range && response.has_status(200)) {
+      const ByteSpan rest = ByteSpan(response.body).subspan(std::min<uint64_t>(range->offset, response.body.size()));
+      const ByteSpan part = rest.first(std::min<uint64_t>(range->size, rest.size()));
+      response.body = Bytes(part.begin(), part.end());
+    }
+    const bool has_content = response.has_status(200) || (range && response.has_status(206));
     if (has_content && (!range || response.body.size() == range->size)) return std::move(response.body);
     if (has_content || response.has_status(416) || response.is_too_large())
       return make_error("object_damaged", "{} in store {} has the wrong size", key, config_.name);
@@ -152,18 +202,23 @@ class S3Store final : public ObjectStore {
   }
 
   Response send_request(const Request& request) {
-    Response response = perform_attempt(request);
-    for (unsigned count = 1; count < attempt_count_ && response.is_transient_failure(); ++count) {
-      if (response.result == CURLE_OPERATION_TIMEDOUT) break;
+    Duration stall_timeout = first_stall_timeout;
+    Response response = perform_attempt(request, stall_timeout);
+    for (unsigned count = 1; count < options_.attempt_count && response.is_transient_failure(); ++count) {
+      if (response.result == CURLE_OPERATION_TIMEDOUT) {
+        if (!options_.retries_timeouts) break;
+        stall_timeout = std::min(2 * stall_timeout, stall_timeout_max);
+      }
       std::this_thread::sleep_for(first_retry_delay * (1 << (count - 1)));
-      response = perform_attempt(request);
+      response = perform_attempt(request, stall_timeout);
     }
     is_reachable_ = response.result == CURLE_OK || response.is_too_large();
     return response;
   }
 
-  Response perform_attempt(const Request& request) {
-    Handle handle = take_handle();
+  Response perform_attempt(const Request& request, Duration stall_timeout) {
+    Connection connection = take_connection();
+    const Handle& handle = connection.handle;
     const HeaderList headers = make_headers(request);
     Response response;
     set_option(handle, CURLOPT_URL, fmt::format("{}/{}{}", config_.endpoint, config_.bucket, request.target).c_str());
@@ -178,57 +233,53 @@ class S3Store final : public ObjectStore {
     }
     if (const auto& range = request.range)
       set_option(handle, CURLOPT_RANGE, fmt::format("{}-{}", range->offset, range->offset + range->size - 1).c_str());
-    response.result = curl_easy_perform(handle.get());
+    response.result = run_transfer(connection, stall_timeout, options_.stop_token);
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
     curl_easy_reset(handle.get());
     const std::lock_guard lock(mutex_);
-    idle_handles_.push_back(std::move(handle));
+    idle_connections_.push_back(std::move(connection));
     return response;
   }
 
-  /// Returns a handle with the options that all requests share.
-  Handle take_handle() {
+  /// Its handle has the options that all requests share.
+  Connection take_connection() {
     std::unique_lock lock(mutex_);
-    if (idle_handles_.empty()) idle_handles_.emplace_back(curl_easy_init());
-    Handle handle = std::move(idle_handles_.back());
-    idle_handles_.pop_back();
+    if (idle_connections_.empty()) idle_connections_.emplace_back();
+    Connection connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
     lock.unlock();
+    const Handle& handle = connection.handle;
     set_option(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", config_.region).c_str());
     set_option(handle, CURLOPT_USERNAME, config_.access_key_id.c_str());
     set_option(handle, CURLOPT_PASSWORD, config_.secret_access_key.c_str());
     set_option(handle, CURLOPT_PROXY, "");
     set_option(handle, CURLOPT_NOSIGNAL, 1L);
     set_option(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
-    set_option(handle, CURLOPT_CONNECTTIMEOUT, stall_timeout_seconds);
-    set_option(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
-    set_option(handle, CURLOPT_LOW_SPEED_TIME, stall_timeout_seconds);
-    set_option(handle, CURLOPT_TIMEOUT, request_timeout_seconds);
     if (!config_.ca_certificate.empty()) {
       curl_blob certificate{config_.ca_certificate.data(), config_.ca_certificate.size(), CURL_BLOB_COPY};
       set_option(handle, CURLOPT_CAINFO_BLOB, &certificate);
       set_option(handle, CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     }
-    return handle;
+    return connection;
   }
 
   StoreConfig config_;
   const std::string key_prefix_;
-  const unsigned attempt_count_;
+  const S3Options options_;
   std::atomic<bool> is_reachable_ = true;
   std::mutex mutex_;
-  /// Each keeps its connection open.
-  std::vector<Handle> idle_handles_;
+  std::vector<Connection> idle_connections_;
 };
 
 }  // namespace
 
-Result<ObjectStores> open_s3_stores(const std::filesystem::path& path, unsigned attempt_count) {
+Result<ObjectStores> open_s3_stores(const std::filesystem::path& path, const S3Options& options) {
   static const CURLcode result = curl_global_init(CURL_GLOBAL_DEFAULT);
   if (result != CURLE_OK) return make_error("object_store_failed", "libcurl: {}", curl_easy_strerror(result));
   const auto configs = load_store_configs(path);
   PROOFLEDGER_RETURN_IF_ERROR(configs);
   ObjectStores stores;
-  for (const StoreConfig& config : *configs) stores.push_back(std::make_shared<S3Store>(config, attempt_count));
+  for (const StoreConfig& config : *configs) stores.push_back(std::make_shared<S3Store>(config, options));
   return stores;
 }
 

@@ -14,7 +14,7 @@ struct ObjectSettings {
   uint64_t local_block_count = 0;
   /// Shortest interval between two shipped snapshots; 0 ships each.
   Duration snapshot_interval{};
-  /// Interval between the blocks that scrubbing reads back from every store.
+  /// Interval between the steps of scrubbing, each of which reads 32 objects back from a store.
   Duration scrub_interval = 1s;
 
   template <typename Visitor>

@@ -4,8 +4,17 @@
 
 #include "history/snapshot.hpp"
 #include "ids/id_page_file.hpp"
+#include "objects/object_reads.hpp"
 
 namespace proofledger {
+namespace {
+
+/// Each verification looks up this many parts, which finds expired ones soon.
+constexpr size_t looked_up_part_count = 16;
+/// One verification in this many also reads a part.
+constexpr uint64_t part_read_interval = 8;
+
+}  // namespace
 
 Result<std::optional<Height>> SnapshotShipper::ship_next_parts(Height height) {
   Result<std::optional<Height>> result;
@@ -25,7 +34,7 @@ Result<std::optional<Height>> SnapshotShipper::run_step(Height height) {
     PROOFLEDGER_RETURN_IF_ERROR(name);
     const Result<bool> is_shipped = store_.has_object(keys_.get_snapshot_key(*name));
     PROOFLEDGER_RETURN_IF_ERROR(is_shipped);
-    if (*is_shipped) return height;
+    if (*is_shipped && !has_found_damage_) return (shipped_name_ = *name).height;
     name_ = *name;
     PROOFLEDGER_RETURN_IF_ERROR(open_files());
   }
@@ -35,7 +44,40 @@ Result<std::optional<Height>> SnapshotShipper::run_step(Height height) {
   pending_parts_.erase(pending_parts_.begin(), pending_parts_.begin() + static_cast<ptrdiff_t>(part_count));
   if (!pending_parts_.empty()) return std::nullopt;
   PROOFLEDGER_RETURN_IF_ERROR(store_.write_object(keys_.get_snapshot_key(name_), seal_object(encode(parts_))));
+  has_found_damage_ = false;
+  damaged_part_hash_.reset();
+  shipped_name_ = name_;
   return name_.height;
+}
+
+Status SnapshotShipper::verify_next_parts() {
+  // The list can be that of another holder, whose files differ.
+  Status status = read_verified_object(store_, keys_.get_snapshot_key(shipped_name_), decode_object<SnapshotParts>)
+                      .and_then(std::bind_front(&SnapshotShipper::verify_parts, this));
+  has_found_damage_ |= !status && is_object_damage(status.error());
+  return status;
+}
+
+Status SnapshotShipper::verify_parts(const SnapshotParts& parts) {
+  std::vector<Hash> hashes = parts.part_hashes;
+  for (const PageFileParts& file : parts.page_files) std::ranges::copy(file.part_hashes, std::back_inserter(hashes));
+  if (hashes.empty())
+    return make_error("object_damaged", "the snapshot of height {} has no part", shipped_name_.height);
+  const uint64_t count = verification_count_++;
+  const auto look_up_part = [&](size_t index) -> Status {
+    const std::string key = keys_.get_part_key(hashes[((count * looked_up_part_count) + index) % hashes.size()]);
+    const Result<bool> has_part = store_.has_object(key);
+    PROOFLEDGER_RETURN_IF_ERROR(has_part);
+    if (*has_part) return {};
+    return make_error("not_found", "store {} lacks {}", store_.get_name(), key);
+  };
+  PROOFLEDGER_RETURN_IF_ERROR(run_fallible_tasks(pool_, std::min(hashes.size(), looked_up_part_count), look_up_part));
+  if (count % part_read_interval != 0) return {};
+  const Hash& hash = hashes[count / part_read_interval % hashes.size()];
+  Status status = read_verified_object(store_, keys_.get_part_key(hash),
+                                       [&](ByteSpan content) { return check_snapshot_part(content, hash); });
+  if (!status && is_object_damage(status.error())) damaged_part_hash_ = hash;
+  return status;
 }
 
 Status SnapshotShipper::open_files() {
@@ -69,7 +111,7 @@ Status SnapshotShipper::ship_part(const PendingPart& part) {
   if (*part.hash == Hash()) read_content();
   const Result<bool> is_shipped = store_.has_object(keys_.get_part_key(*part.hash));
   PROOFLEDGER_RETURN_IF_ERROR(is_shipped);
-  if (*is_shipped) return {};
+  if (*is_shipped && *part.hash != damaged_part_hash_) return {};
   if (content.empty()) read_content();
   return store_.write_object(keys_.get_part_key(*part.hash), content).map([&] { uploaded_size_ += content.size(); });
 }

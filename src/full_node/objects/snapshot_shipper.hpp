@@ -17,6 +17,9 @@ class SnapshotShipper {
   /// Ships the next parts of the unfinished snapshot, even if it was deleted meanwhile, or else starts the one at
   /// `height`. Returns the height of the snapshot once the store has all of it. A failure abandons it.
   Result<std::optional<Height>> ship_next_parts(Height height);
+  /// Checks the list and the next parts of the last shipped snapshot. After damage, ship_next_parts() replaces what it
+  /// has found, even for the same height.
+  Status verify_next_parts();
   uint64_t get_uploaded_size() const { return uploaded_size_; }
 
  private:
@@ -35,6 +38,7 @@ class SnapshotShipper {
   /// Resizes `part_hashes` for the file at `path`, and appends its parts to `pending_parts_`.
   void add_parts(const std::filesystem::path& path, std::vector<Hash>& part_hashes);
   Status ship_part(const PendingPart& part);
+  Status verify_parts(const SnapshotParts& parts);
 
   const LocalChain chain_;
   const ObjectKeys& keys_ = chain_.block_store.get_keys();
@@ -46,6 +50,11 @@ class SnapshotShipper {
   HeaderName name_;
   SnapshotParts parts_;
   std::deque<PendingPart> pending_parts_;
+  HeaderName shipped_name_;
+  uint64_t verification_count_ = 0;
+  /// The store's list proves nothing until a snapshot is shipped again.
+  bool has_found_damage_ = false;
+  std::optional<Hash> damaged_part_hash_;
   std::atomic<uint64_t> uploaded_size_ = 0;
 };
 

@@ -9,7 +9,7 @@
 namespace proofledger {
 namespace {
 
-Status complete_options(const NodeEnvironment& environment, ProducerOptions& options) {
+Status complete_options(const NodeEnvironment& environment, ProducerOptions& options, std::stop_token stop_token = {}) {
   options.producer_index = environment.config.self.index;
   options.key_seed = environment.key_seed;
   options.data_directory = environment.config.data_directory;
@@ -17,9 +17,9 @@ Status complete_options(const NodeEnvironment& environment, ProducerOptions& opt
   if (environment.config.object_stores_file.empty()) return {};
   // A step that fails is repeated anyway. The attempts let most steps succeed while a store throttles.
   constexpr unsigned attempt_count = 4;
-  return open_s3_stores(environment.config.object_stores_file, attempt_count).map([&](ObjectStores stores) {
-    options.object_stores = std::move(stores);
-  });
+  return open_s3_stores(environment.config.object_stores_file,
+                        {.attempt_count = attempt_count, .stop_token = std::move(stop_token)})
+      .map([&](ObjectStores stores) { options.object_stores = std::move(stores); });
 }
 
 Status check_producer_inputs(const NodeEnvironment& environment, ProducerOptions& options) {
@@ -30,12 +30,15 @@ Status check_producer_inputs(const NodeEnvironment& environment, ProducerOptions
 
 Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnvironment& environment,
                                         ProducerOptions& options, std::optional<AccessPolicy>& access_policy) {
-  PROOFLEDGER_RETURN_IF_ERROR(complete_options(environment, options));
+  std::stop_source stop_source;
+  PROOFLEDGER_RETURN_IF_ERROR(complete_options(environment, options, stop_source.get_token()));
   options.first_process_epoch = environment.releases.take_first_process_epoch();
-  return create_ledger_daemon_node(runtime, environment, options.data_directory, access_policy,
-                                   [&](OutcomeIndex& index) -> Result<std::unique_ptr<LedgerNode>> {
-                                     return Producer::create(runtime, environment.chain, options, index);
-                                   });
+  auto node = create_ledger_daemon_node(runtime, environment, options.data_directory, access_policy,
+                                        [&](OutcomeIndex& index) -> Result<std::unique_ptr<LedgerNode>> {
+                                          return Producer::create(runtime, environment.chain, options, index);
+                                        });
+  if (node) node->cancel_jobs = [stop_source] { stop_source.request_stop(); };
+  return node;
 }
 
 }  // namespace

@@ -40,7 +40,8 @@ StorageService::StorageService(Dependencies dependencies)
                  .custody_check_interval = settings_.custody_check_interval,
                  .retention = {settings_.retention_block_count, settings_.retention_archive_count,
                                settings_.block_segment_height_count},
-                 .unsharded_block_count = settings_.unsharded_block_count}) {
+                 .unsharded_block_count = settings_.unsharded_block_count,
+                 .count_offloaded_copies = [this] { return objects_->count_offloaded_copies(); }}) {
   auto* block_store = dynamic_cast<OffloadingBlockStore*>(stores_.block_store.get());
   if (block_store == nullptr) return;
   const auto get_final_state = [this]() -> ObjectService::FinalState {
@@ -49,12 +50,15 @@ StorageService::StorageService(Dependencies dependencies)
     return {std::min(pipeline.get_finalized_height(), dependencies_.find_pending_lock_height().value_or(UINT64_MAX)),
             pipeline.get_executor().get_finalized_registry().generations, recovery_.get_served_height()};
   };
-  objects_ = std::make_unique<ObjectService>(
-      ObjectService::Dependencies{.runtime = context_.runtime,
-                                  .settings = settings_.objects,
-                                  .chain = {*stores_.header_store, *block_store, *stores_.epochs},
-                                  .snapshot_directory = get_snapshot_directory(dependencies_.options),
-                                  .get_final_state = get_final_state});
+  objects_ = std::make_unique<ObjectService>(ObjectService::Dependencies{
+      .runtime = context_.runtime,
+      .settings = settings_.objects,
+      .chain = {*stores_.header_store, *block_store, *stores_.epochs},
+      .snapshot_directory = get_snapshot_directory(dependencies_.options),
+      .get_final_state = get_final_state,
+      .lacks_copies = std::bind_front(&HolderMonitor::lacks_copies_between, &recovery_.get_holder_monitor()),
+      .has_local_copies = std::bind_front(&HolderMonitor::has_local_copies, &recovery_.get_holder_monitor()),
+      .mark_missing = std::bind_front(&RecoveryService::mark_missing, &recovery_)});
 }
 
 StorageService::~StorageService() = default;
@@ -78,6 +82,7 @@ void StorageService::add_status(NodeStatus& status, bool is_ready) const {
   recovery_.add_status(status);
   // The alerts use these on every holder.
   status.numbers["shipping_lag_ms"] = status.numbers["unrepaired_object_height"] = 0;
+  status.numbers["conflicting_object_heads"] = 0;
   if (objects_) objects_->add_status(status);
   status.is_ready = is_ready && has_history();
   status.is_restoring_history = is_ready && !has_history();

@@ -39,7 +39,14 @@ void CopyCounter::handle_report(const CustodyChecker::Report& report, uint64_t c
   for (const BlockKey& key : report.own.damaged_blocks) inventory_.mark_missing(key.height);
   if (report.own.stored_heights.empty()) return;
   ++sample_count_;
-  copy_counts_.push_back(report.passed_holders.size() + 1);
+  const Height height = report.own.stored_heights.front();
+  const auto is_local = [&](uint32_t index) {
+    return height > get_offload_claim(context_.holder.peers.get_status(index)).height;
+  };
+  const uint64_t local_count =
+      std::ranges::count_if(report.passed_holders, is_local) + (is_local(context_.holder.self_index) ? 1 : 0);
+  // Each answer for an offloaded block proves block_copy_count_min copies, which may be the same for all.
+  copy_counts_.push_back(local_count + (local_count <= report.passed_holders.size() ? block_copy_count_min : 0));
   const uint64_t expected_count = std::min<uint64_t>(claimed_count, block_copy_count_min);
   shortfall_count_ = expected_count - std::min(expected_count, copy_counts_.back());
   if (copy_counts_.size() > retained_sample_count) copy_counts_.pop_front();

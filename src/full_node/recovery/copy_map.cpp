@@ -4,6 +4,33 @@
 
 namespace proofledger {
 
+void add_offload_claim(std::vector<HeightRange>& stored_ranges, const OffloadClaim& claim) {
+  if (claim.height < block_copy_count_min) return;
+  if (stored_ranges.size() == stored_range_count_max) stored_ranges.pop_back();
+  stored_ranges.push_back({claim.height + 1, std::min<uint64_t>(claim.copy_count, block_copy_count_min)});
+}
+
+OffloadClaim get_offload_claim(const HolderStatus& status) {
+  const std::vector<HeightRange>& ranges = status.history.stored_ranges;
+  if (ranges.empty() || ranges.back().begin <= ranges.back().end) return {};
+  return {ranges.back().begin - 1, ranges.back().end};
+}
+
+std::vector<HeightSet> list_independent_copies(std::span<const Holding> holdings) {
+  std::vector<HeightSet> copies;
+  for (const Holding& holding : holdings) copies.push_back(holding.get_local_heights());
+  for (size_t copy_count = 1; copy_count <= block_copy_count_min; ++copy_count) {
+    std::vector<HeightSet> claims;
+    for (const auto& [heights, offload] : holdings) {
+      if (offload.copy_count >= copy_count) claims.push_back(heights & HeightInterval(0, offload.height + 1));
+    }
+    const std::vector<HeightSet> groups = group_by_copy_count(HeightSet(HeightInterval(1, UINT64_MAX)), claims);
+    HeightSet& heights = copies.emplace_back();
+    for (size_t claim_count = copy_count; claim_count < groups.size(); ++claim_count) heights += groups[claim_count];
+  }
+  return copies;
+}
+
 HeightSet get_held_heights(const HolderStatus& status) {
   HeightSet heights;
   for (const auto& [begin, end] : list_held_ranges(status)) {

@@ -9,7 +9,32 @@ namespace proofledger {
 using HeightInterval = boost::icl::right_open_interval<Height>;
 using HeightSet = boost::icl::interval_set<Height, std::less, HeightInterval>;
 
-/// Returns the heights whose blocks the sender of `status` claims to have.
+/// The claimed blocks that a holder serves from object stores, and that are no copies of its own.
+struct OffloadClaim {
+  Height height = 0;
+  /// Of the failure domains whose stores deliver them.
+  uint64_t copy_count = 0;
+};
+
+/// Appends `claim` to HistoryClaim::stored_ranges as an empty range, {height + 1, copy_count}, which version 0.3.0
+/// ignores.
+void add_offload_claim(std::vector<HeightRange>& stored_ranges, const OffloadClaim& claim);
+OffloadClaim get_offload_claim(const HolderStatus& status);
+
+/// The blocks that one holder serves.
+struct Holding {
+  HeightSet heights;
+  OffloadClaim offload;
+
+  HeightSet get_local_heights() const { return heights - HeightInterval(0, offload.height + 1); }
+};
+
+/// Returns the heights of each independent copy: one for each holder's disk, and at most block_copy_count_min for the
+/// stores, which all holders may share. N copies in stores need N holders that claim so many, so a faulty holder adds
+/// at most one.
+std::vector<HeightSet> list_independent_copies(std::span<const Holding> holdings);
+
+/// Returns the heights whose blocks the sender of `status` claims to serve.
 HeightSet get_held_heights(const HolderStatus& status);
 
 /// Partitions `heights`: element N of the result has those that exactly N of `holdings` contain.

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "chain/copy_guarantee.hpp"
-#include "recovery/copy_map.hpp"
 
 namespace proofledger {
 namespace {
@@ -72,7 +71,7 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
   HeightSet possible_heights;
   HeightSet expected_heights;
   Height pruned_height = 0;
-  std::vector<HeightSet> remaining_holdings;
+  std::vector<Holding> remaining_holdings;
   std::set<uint32_t> current_domains;
   std::set<uint32_t> removed_indexes;
   std::map<uint32_t, HeightSet> holdings_by_domain;
@@ -108,10 +107,12 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
     }
     if (status.history.is_sharding) heights -= context_.shards.list_unassigned_heights(index, final_height);
     pruned_height = std::max({pruned_height, status.pruned_height, assumed_pruned_height});
-    holdings_by_domain[next.failure_domain] += heights;
-    remaining_holdings.push_back(std::move(heights));
+    const Holding& holding = remaining_holdings.emplace_back(std::move(heights), get_offload_claim(status));
+    // As in the custody check before pruning, an offloaded block counts only with all its copies.
+    holdings_by_domain[next.failure_domain] +=
+        holding.offload.copy_count >= block_copy_count_min ? holding.heights : holding.get_local_heights();
   }
-  if (lacks_copies(possible_heights, remaining_holdings, block_copy_count_min)) return true;
+  if (lacks_copies(possible_heights, list_independent_copies(remaining_holdings), block_copy_count_min)) return true;
   if (removes_assigned_holders(delta, removed_indexes)) return true;
 
   // With fewer failure domains, a faulty holder could block every removal by claiming to have pruned.
@@ -167,16 +168,35 @@ void HolderMonitor::add_status(NodeStatus& status) const {
   }
 }
 
+std::vector<Holding> HolderMonitor::list_live_holdings() const {
+  const PeerTable& peers = context_.holder.peers;
+  std::vector<Holding> holdings;
+  for (uint32_t index = 0; index < peers.get_count(); ++index) {
+    if (context_.get_holder(index).is_vacant() || !peers.is_live(index)) continue;
+    holdings.push_back({get_held_heights(peers.get_status(index)), get_offload_claim(peers.get_status(index))});
+  }
+  return holdings;
+}
+
+bool HolderMonitor::lacks_copies_between(Height first_height, Height last_height) const {
+  return lacks_copies(HeightSet(HeightInterval(first_height, last_height + 1)),
+                      list_independent_copies(list_live_holdings()), block_copy_count_min);
+}
+
+bool HolderMonitor::has_local_copies(Height first_height, Height last_height) const {
+  HeightSet heights(HeightInterval(first_height, last_height + 1));
+  for (const Holding& holding : list_live_holdings()) heights -= holding.get_local_heights();
+  return heights.empty();
+}
+
 void HolderMonitor::add_copy_counts(NodeStatus& status) const {
   const PeerTable& peers = context_.holder.peers;
-  std::vector<HeightSet> holdings;
   size_t holder_count = 0;
   Height stored_height = context_.pipeline.get_finalized_height();
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
     if (context_.get_holder(index).is_vacant()) continue;
     ++holder_count;
     if (!peers.is_live(index)) continue;
-    holdings.push_back(get_held_heights(peers.get_status(index)));
     stored_height = std::max(stored_height, peers.get_status(index).durable_height);
   }
   // The samples may predate a snapshot load or a replay, so every height that the heartbeats cover counts too.
@@ -188,7 +208,8 @@ void HolderMonitor::add_copy_counts(NodeStatus& status) const {
       stored_height < sampled_certified_heights_.front()) {
     final_heights += HeightInterval(stored_height + 1, sampled_certified_heights_.front() + 1);
   }
-  const std::vector<HeightSet> groups = group_by_copy_count(final_heights, holdings);
+  const std::vector<HeightSet> groups =
+      group_by_copy_count(final_heights, list_independent_copies(list_live_holdings()));
   uint64_t& block_count = status.numbers["under_replicated_blocks"];
   for (size_t count = 0; count < std::min({size_t{block_copy_count_min}, holder_count, groups.size()}); ++count) {
     block_count += boost::icl::length(groups[count]);

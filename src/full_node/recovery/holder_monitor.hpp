@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "recovery/copy_map.hpp"
 #include "recovery/recovery_context.hpp"
 #include "runtime/node.hpp"
 
@@ -17,6 +18,10 @@ class HolderMonitor {
   /// `pruned_domain_count_min` failure domains, counting that of one new archive. A copy that its holder may delete
   /// does not count.
   bool removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_domain_count_min) const;
+  /// Returns true if one of these blocks has under block_copy_count_min copies, on live holders and in their stores.
+  bool lacks_copies_between(Height first_height, Height last_height) const;
+  /// Returns true if each of these blocks is on the disk of a live holder.
+  bool has_local_copies(Height first_height, Height last_height) const;
   /// Returns the own finalized height of 5 to 6 s ago.
   Height get_settled_height() const { return sampled_heights_.front(); }
   void add_status(NodeStatus& status) const;
@@ -27,6 +32,7 @@ class HolderMonitor {
   /// Returns true if, without the live holders at `removed_indexes`, too few keep some shard for three copies of it to
   /// remain when the tolerated number of them lie. It relies on no claim of blocks, which liars could withhold.
   bool removes_assigned_holders(const MembershipDelta& delta, const std::set<uint32_t>& removed_indexes) const;
+  std::vector<Holding> list_live_holdings() const;
   void add_copy_counts(NodeStatus& status) const;
 
   const RecoveryContext& context_;

@@ -31,6 +31,7 @@ std::set<IndexState> list_unpruned_index_states(const RecoveryContext& context, 
 RecoveryService::RecoveryService(Dependencies dependencies)
     : context_(std::move(dependencies.context)),
       fetcher_(dependencies.fetcher),
+      count_offloaded_copies_(std::move(dependencies.count_offloaded_copies)),
       restorer_(context_, inventory_, dependencies.fetcher),
       snapshot_server_(context_, [this](Height height) { sync_.mark_unreadable(height); }),
       results_server_(context_),
@@ -80,6 +81,10 @@ void RecoveryService::handle_finalized(const CommittedBlockPtr& block) {
   history_.handle_finalized(block);
 }
 
+void RecoveryService::mark_missing(Height first_height, Height last_height) {
+  for (Height height = first_height; height <= last_height; ++height) inventory_.mark_missing(height);
+}
+
 bool RecoveryService::needs_pruned_blocks(Height height) const {
   return sync_.find_local_height(height - 1) < context_.header_store.get_pruned_height();
 }
@@ -116,7 +121,10 @@ HistoryState RecoveryService::get_history_state() const {
 }
 
 HistoryClaim RecoveryService::get_history_claim() const {
-  return {get_history_state(),   context_.pipeline.get_finalized_height(), inventory_.list_stored_ranges(),
+  std::vector<HeightRange> stored_ranges = inventory_.list_stored_ranges();
+  if (const Height height = context_.block_store.get_offloaded_height(); height != 0)
+    add_offload_claim(stored_ranges, {height, count_offloaded_copies_()});
+  return {get_history_state(),   context_.pipeline.get_finalized_height(), std::move(stored_ranges),
           sharder_.is_enabled(), inventory_.get_unprovable_range(),        pruner_.can_prune()};
 }
 

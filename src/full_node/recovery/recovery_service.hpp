@@ -31,6 +31,8 @@ class RecoveryService {
     Duration custody_check_interval{};
     RetentionPolicy retention;
     uint64_t unsharded_block_count = 0;
+    /// Returns OffloadClaim::copy_count. It is called only while blocks are offloaded, and not by the constructor.
+    std::function<size_t()> count_offloaded_copies;
   };
 
   /// Lists the local snapshots, with blocking I/O.
@@ -57,6 +59,8 @@ class RecoveryService {
   HeightRange get_index_gap() const { return context_.get_index_gap(); }
   HistoryState get_history_state() const;
   HistoryClaim get_history_claim() const;
+  /// Makes the holder fetch those of these blocks that it lacks.
+  void mark_missing(Height first_height, Height last_height);
   const RecoveryContext& get_context() const { return context_; }
   const HolderMonitor& get_holder_monitor() const { return holder_monitor_; }
   void add_status(NodeStatus& status) const;
@@ -71,6 +75,7 @@ class RecoveryService {
 
   RecoveryContext context_;
   const BlockFetcher& fetcher_;
+  const std::function<size_t()> count_offloaded_copies_;
   BlockInventory inventory_{context_};
   BlockRestorer restorer_;
   HolderMonitor holder_monitor_{context_};

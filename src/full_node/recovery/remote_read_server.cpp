@@ -24,7 +24,14 @@ Result<Bytes> RemoteReadServer::read_part(const BlockPart& part) const {
     return make_error("part_invalid", "[{}, {}) is no part of the final block {}", part.begin, part.end,
                       header->height);
   }
-  return encode_block_part(context_.block_store, part);
+  if (part.block.height > context_.block_store.get_offloaded_height())
+    return encode_block_part(context_.block_store, part);
+  // This holder claims its offloaded blocks too, and a sharding holder may have no other source.
+  return context_.block_store.fetch_block(part.block, 1).map([&](const OrderedBlockPtr& ordered) {
+    const std::span<const Transaction> transactions = ordered->block->transactions;
+    return part.end == 0 ? encode(*ordered)
+                         : encode_transaction_part(transactions.subspan(part.begin, part.end - part.begin));
+  });
 }
 
 void RemoteReadServer::handle_request(uint32_t sender_index, const BlockPartRequest& request) {

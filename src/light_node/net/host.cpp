@@ -39,6 +39,7 @@ class NativeHost final : public Host, private Scheduler {
                                                   ? create_nonblocking_sink(STDERR_FILENO)
                                                   : create_log_sink(options.log_file)),
         network_loops_(options.network_thread_count) {
+    cancel_jobs_ = options.cancel_jobs;
     if (options.self.role == NodeRole::client) {
       logger_.set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
       logger_.set_level(spdlog::level::warn);
@@ -144,6 +145,7 @@ class NativeHost final : public Host, private Scheduler {
   void shut_down() {
     for (ThreadJobQueue& queue : job_queues_) queue.request_stop();
     cpu_burner_.cancel_burning();
+    if (cancel_jobs_) cancel_jobs_();
     for (EventLoop& loop : network_loops_) loop.stop();
     for (std::thread& thread : std::exchange(network_threads_, {})) thread.join();
     for (EventLoop& loop : network_loops_) loop.shut_down();
@@ -156,6 +158,7 @@ class NativeHost final : public Host, private Scheduler {
 
   spdlog::logger logger_;
   NativeCpuBurner cpu_burner_;
+  Callback cancel_jobs_;
   EventLoop protocol_loop_;
   ClientDispatcher client_dispatcher_{protocol_loop_};
   std::vector<EventLoop> network_loops_;

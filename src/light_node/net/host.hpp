@@ -52,6 +52,8 @@ struct HostOptions {
   std::function<void(NodeId peer, const Error& error)> on_peer_error;
   /// Bytes in the send queues of all clients together. It can be exceeded by a quarter and one message.
   size_t client_queued_size_max = size_t{256} << 20;
+  /// Optional. Runs before Host::run() waits for the running jobs, and ends those that wait for the network.
+  Callback cancel_jobs;
 };
 
 /// The Runtime of a real process: an Asio event loop, TLS 1.3 with keys pinned by the membership, threads and files.

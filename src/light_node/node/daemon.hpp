@@ -49,6 +49,8 @@ struct DaemonNode {
   /// Required with `epochs`. Runs after the node has stopped, and before `dependencies` is destroyed. Returns the epoch
   /// from which no process of this node has signed, if that is known.
   std::function<std::optional<Epoch>()> prepare_switch;
+  /// Optional. See HostOptions.
+  Callback cancel_jobs;
 };
 
 struct DaemonDefinition {

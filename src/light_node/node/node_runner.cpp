@@ -104,6 +104,9 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
   host_options.is_client_authenticated = [&running_node](NodeId client) {
     return running_node->is_client_authenticated && running_node->is_client_authenticated(client);
   };
+  host_options.cancel_jobs = [&running_node] {
+    if (running_node->cancel_jobs) running_node->cancel_jobs();
+  };
   // The previous host has restored the default action.
   exit_on_stop_signals();
   const auto host = Host::create(chain, host_options);
