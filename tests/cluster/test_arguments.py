@@ -48,7 +48,9 @@ class OptionTest(ClusterTestCase):
                                   for command, name, _ in self.options
                                   for form, cause in (([name, ""], "the value is empty"),
                                                       ([f"{name}="], "the value is empty"),
-                                                      ([name], "expected a value"))])
+                                                      ([name], "expected a value"))
+                                  # The empty name stands for the unnamed columns.
+                                  if form != ["--ignore-column", ""]])
 
     def test_integers_are_decimal(self):
         self.assert_usage_errors([([*command, name, "0x1", "--help"], f"{name}: ")

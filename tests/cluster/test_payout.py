@@ -149,6 +149,12 @@ class PayoutTest(PayoutTestCase):
             self.assert_error(self.run_text(text, 1, "10.00", 1, ignore_column=name), "control_mismatch")
         self.assert_paid_exactly([])
 
+    def test_unnamed_column_can_be_ignored(self):
+        text = f",id,recipient,amount\n0,a,{ADDRESS},5\n"
+        self.assert_error(self.run_text(text, 1, "5", 1), "csv_invalid", "--ignore-column ''")
+        self.run_text(text, 1, "5", ignore_column="")
+        self.assert_paid_exactly([Row("a", 2, 500)])
+
     def test_unit_in_unknown_words_is_refused(self):
         # Finnish for "Salaries, in thousands".
         text = f'"Palkat, tuhansina"\nid,recipient,amount\na,{ADDRESS},1\n'

@@ -33,7 +33,7 @@ void check_arguments(const CLI::App& app, std::span<const char* const> arguments
       check_value(name, argument.substr(name.size() + 1), option->get_delimiter());
     } else if (option->get_items_expected_max() != 0 && index + 1 < arguments.size()) {
       const std::string value = arguments[++index];
-      check_value(name, value, option->get_delimiter());
+      if (!option->get_type_name().ends_with("|''")) check_value(name, value, option->get_delimiter());
       if (value.starts_with("--") || value == "-h") {
         throw CLI::ValidationError(
             name,

@@ -18,7 +18,7 @@ void add_column_options(CLI::App& command, ProfileOptions& options, const std::s
 void add_row_id_options(CLI::App& command, PayoutProfile& profile) {
   command.add_option("--ignore-column", profile.ignored_columns, "This column does not affect any row")
       ->allow_extra_args(false)
-      ->type_name("NAME");
+      ->type_name("NAME|''");
   command.add_option("--id", profile.id_template, "Builds each id from columns, as in 'salary-{Period}/{Employee}'")
       ->type_name("TEMPLATE");
 }
