@@ -37,6 +37,11 @@ export function normalizeIdempotencyKey(key: string): string {
   return key.replace(trailingUuid, (uuid) => uuid.toLowerCase());
 }
 
+/** Returns `key` with a trailing UUID in lower and in upper case. */
+export function listKeySpellings(key: string): string[] {
+  return [normalizeIdempotencyKey(key), key.replace(trailingUuid, (uuid) => uuid.toUpperCase())];
+}
+
 /** Returns the id in hexadecimal. */
 export function derivePaymentId(chainId: string, account: AccountName, idempotencyKey: string): string {
   validateIdempotencyKey(idempotencyKey);

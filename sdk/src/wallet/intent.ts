@@ -4,7 +4,7 @@ import { isDeepStrictEqual } from "node:util";
 
 import { hashBytes } from "../format/hash.js";
 import { listPostings, type Operation } from "../format/operation.js";
-import { type PaymentAttempt, validateIdempotencyKey } from "../format/payment-id.js";
+import { listKeySpellings, type PaymentAttempt, validateIdempotencyKey } from "../format/payment-id.js";
 import type { Transaction } from "../format/transaction.js";
 import type { Signer } from "../signer.js";
 
@@ -45,8 +45,9 @@ export function matchesIntent(intent: Intent, accountId: number, { format, sende
     "reference" in intent.operation &&
     operation.reference !== intent.operation.reference
   ) {
-    // Other programs and other senders have other defaults.
-    const mayBeDefault = operation.reference === zeroReference || sender !== accountId || format === undefined;
+    // Other programs, other senders and the other case of a UUID have other defaults.
+    const defaults = [zeroReference, ...listKeySpellings(intent.idempotencyKey).map(deriveReference)];
+    const mayBeDefault = defaults.includes(operation.reference) || sender !== accountId || format === undefined;
     if (!mayBeDefault || intent.hasDefaultReference !== true) return false;
   }
   if (

@@ -262,8 +262,10 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
     const wallet = await cluster.createWallet(110);
     await assert.rejects(wallet.payBatch(createRequests(uuid, uuid.toUpperCase())), /idempotencyKey is repeated/);
     await wallet.payBatch(createRequests("INV-1", "INV-01", "inv-1", "\ufffd", "𝄞".repeat(255), uuid));
-    await wallet.payBatch(createRequests(uuid.toUpperCase()));
-    await assertPaidTotal(wallet, 6n);
+    await wallet.payBatch(createRequests(`Order-${uuid.toUpperCase()}`));
+    for (const request of createRequests(uuid.toUpperCase(), `Order-${uuid}`))
+      assert.equal((await wallet.pay(request)).outcome, "applied");
+    await assertPaidTotal(wallet, 7n);
   });
 
   test("statements are paged, and the stream resumes at another producer", async () => {
