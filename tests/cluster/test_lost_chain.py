@@ -2,15 +2,14 @@
 
 import shutil
 import signal
+from pathlib import Path
 
-from harness import poll_until, wait_until
-from known_failure import expect_known_failure
+from harness import wait_until
 from restore_case import RestoreTestCase
 from test_voting_records import run_daemon
 from upgrade_case import NEXT_RELEASE, UpgradeTestCase
 
 HOLDER = "producer-0"
-CURRENT_HOLDER = "producer-1"
 PROVER = "prover-0"
 REPLICA = "replica-0"
 VALIDATOR = "validator-0"
@@ -79,9 +78,14 @@ class LostChainTest(RestoreTestCase):
     def test_empty_validator_leaves_the_hand_over_of_a_lost_chain(self):
         cluster = self.cluster
         self.change_membership()
-        # The validator would give its hand-over to the erased holder, which has no certificate to refute it.
         self.assert_validator_leaves_lost_chain(self.create_lost_backup(), stopped_names=[HOLDER])
         self.assertEqual(cluster.fetch_node_status(VALIDATOR)["epoch"], 0)
+
+    def wait_for_candidate(self, name):
+        log_file = Path(self.cluster.get_node(name)["log_file"])
+        wait_until(f"{name} has got the lost hand-over",
+                   lambda: "too few holders" in log_file.read_text() or self.fetch_status_number(name, "epoch") == 1)
+        self.assertEqual(self.cluster.fetch_node_status(name)["epoch"], 0)
 
     def test_erased_holder_leaves_the_hand_over_of_a_lost_chain(self):
         cluster = self.cluster
@@ -89,16 +93,14 @@ class LostChainTest(RestoreTestCase):
         lost_height = self.create_lost_backup()
         self.give_lost_chain_to_validator(lost_height)
         cluster.restart_node(HOLDER)
-        wait_until(f"{HOLDER} has the hand-over of {VALIDATOR}", lambda: self.fetch_status_number(HOLDER, "epoch") == 1)
+        self.wait_for_candidate(HOLDER)
         for node in cluster.list_nodes():
             if node["name"] not in (HOLDER, VALIDATOR):
                 cluster.restart_node(node["name"])
-        # Clients and provers take the hand-over from HOLDER, so no payment can show the current chain.
-        wait_until(f"{CURRENT_HOLDER} has the current chain",
-                   lambda: self.fetch_status_number(CURRENT_HOLDER, "finalized_height") > lost_height)
-        has_current_chain = poll_until(lambda: self.fetch_status_number(HOLDER, "finalized_height") > lost_height, 3)
-        with expect_known_failure("an erased holder stays in the epoch of a lost hand-over"):
-            self.assertTrue(has_current_chain)
+        height = int(self.assert_payment_applies(cluster)["height"])
+        for name in (HOLDER, VALIDATOR):
+            wait_until(f"{name} has the current chain",
+                       lambda: self.fetch_status_number(name, "finalized_height") >= height)
 
     def test_prover_leaves_the_hand_over_of_a_lost_chain(self):
         cluster = self.cluster
@@ -107,19 +109,13 @@ class LostChainTest(RestoreTestCase):
         cluster.run_command("restore", self.get_path("lost-backup"), node=HOLDER)
         for name in (HOLDER, PROVER):
             cluster.restart_node(name)
-        wait_until(f"{PROVER} has the hand-over of {HOLDER}", lambda: self.fetch_status_number(PROVER, "epoch") == 1)
+        self.wait_for_candidate(PROVER)
         cluster.kill_node(HOLDER)
         for node in cluster.list_nodes():
             if node["name"] not in (HOLDER, PROVER):
                 cluster.restart_node(node["name"])
-        has_current_epoch = poll_until(lambda: cluster.fetch_node_status(PROVER)["epoch"] == 0, 3)
-        with expect_known_failure("a prover stays in the epoch of a lost hand-over, and so halts the chain"):
-            self.assertTrue(has_current_epoch)
-
-        cluster.kill_node(PROVER)
-        shutil.rmtree(self.get_data_directory(PROVER))
-        cluster.restart_node(PROVER)
         self.assert_payment_applies(cluster)
+        self.assertEqual(cluster.fetch_node_status(PROVER)["epoch"], 0)
 
     def test_validator_with_an_unused_record_leaves_the_lost_chain(self):
         lost_height = self.create_lost_backup()

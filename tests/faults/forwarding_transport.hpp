@@ -1,12 +1,13 @@
 #pragma once
 
 #include "base/codec.hpp"
+#include "chain/bootstrap_link.hpp"
 #include "runtime/transport.hpp"
 
 namespace proofledger {
 
 /// Passes every call to the inner transport and every event to the node. A fault overrides what it changes.
-class ForwardingTransport : public Transport, public TransportHandler {
+class ForwardingTransport : public Transport, public BootstrapLink, public TransportHandler {
  public:
   explicit ForwardingTransport(Transport& inner) : inner_(inner) {}
 
@@ -21,6 +22,12 @@ class ForwardingTransport : public Transport, public TransportHandler {
   }
   size_t get_queued_size(NodeId peer, Channel channel) const override { return inner_.get_queued_size(peer, channel); }
   void set_membership(const std::shared_ptr<const ChainContext>& chain) override { inner_.set_membership(chain); }
+  std::optional<PublicKey> find_bootstrap_key() const override {
+    return dynamic_cast<const BootstrapLink&>(inner_).find_bootstrap_key();
+  }
+  void add_bootstrap_address(const std::string& address) override {
+    dynamic_cast<BootstrapLink&>(inner_).add_bootstrap_address(address);
+  }
 
   void on_connected(NodeId peer) override { handler_->on_connected(peer); }
   void on_disconnected(NodeId peer) override { handler_->on_disconnected(peer); }

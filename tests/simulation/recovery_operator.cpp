@@ -67,11 +67,17 @@ RecoveryDraft RecoveryOperator::create_draft(DraftRequest request) {
     return parse_recovery_file(format_recovery_file(unsigned_draft), plan.get_epoch(0).chain);
   });
   PROOFLEDGER_CHECK(draft, "cannot draft a recovery: {}", draft.error().message);
-  for (uint32_t index = 0; index < draft->chain->membership.governance_threshold; ++index) {
-    const Status status = draft->add_signature(plan.get_governance_key(draft->chain->membership, index));
+  sign_again(*draft);
+  return std::move(*draft);
+}
+
+void RecoveryOperator::sign_again(RecoveryDraft& draft) const {
+  draft.signed_recovery.signatures.clear();
+  if (draft.generation) draft.generation->signatures.clear();
+  for (uint32_t index = 0; index < draft.chain->membership.governance_threshold; ++index) {
+    const Status status = draft.add_signature(cluster_.get_plan().get_governance_key(draft.chain->membership, index));
     PROOFLEDGER_CHECK(status, "cannot sign the recovery: {}", status.error().message);
   }
-  return std::move(*draft);
 }
 
 Status RecoveryOperator::apply_draft(const RecoveryDraft& draft) {

@@ -23,6 +23,8 @@ class RecoveryOperator {
 
   /// Returns a draft that the threshold has signed, whatever its warnings. Sets request.key_seed.
   RecoveryDraft create_draft(DraftRequest request = {});
+  /// Replaces the signatures of a draft that the caller has changed.
+  void sign_again(RecoveryDraft& draft) const;
   Status apply_draft(const RecoveryDraft& draft);
   std::vector<std::string> list_warnings(const RecoveryDraft& draft) const;
   /// Applies a recovery unless a quorum can vote. Requires that no node which may know a higher lock is unreachable.

@@ -110,6 +110,11 @@ void SimulatedTransport::set_membership(const std::shared_ptr<const ChainContext
   }
 }
 
+std::optional<PublicKey> SimulatedTransport::find_bootstrap_key() const {
+  const auto entry = sockets_.find(bootstrap_peer);
+  return entry == sockets_.end() ? std::nullopt : entry->second->peer_host->settings.identity_key;
+}
+
 void SimulatedTransport::stop(bool notifies_peers) {
   for (const auto& [peer, socket] : std::exchange(sockets_, {})) {
     socket->owner = nullptr;

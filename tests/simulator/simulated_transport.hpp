@@ -3,12 +3,13 @@
 #include <deque>
 #include <map>
 
+#include "chain/bootstrap_link.hpp"
 #include "simulator/simulated_network.hpp"
 
 namespace proofledger {
 
 /// The links of one process. All events reach the handler through `scheduler`, so a pause defers them.
-class SimulatedTransport final : public Transport {
+class SimulatedTransport final : public Transport, public BootstrapLink {
  public:
   SimulatedTransport(SimulatedNetwork& network, SimulatedHost& host, Scheduler& scheduler);
 
@@ -18,6 +19,9 @@ class SimulatedTransport final : public Transport {
   bool send(NodeId peer, Channel channel, SharedBytes message) override;
   size_t get_queued_size(NodeId peer, Channel channel) const override;
   void set_membership(const std::shared_ptr<const ChainContext>& chain) override;
+  std::optional<PublicKey> find_bootstrap_key() const override;
+  /// Every producer host is an endpoint already.
+  void add_bootstrap_address(const std::string& /*address*/) override {}
 
   /// Ends all links. Unless `notifies_peers`, peers detect it by their keepalive timeout.
   void stop(bool notifies_peers);

@@ -82,6 +82,7 @@ class FakeProducer final : public Node, private ConsensusHost {
   Height get_durable_height() const override { return final_height_; }
   bool has_intact_chain(BlockKey /*tip*/, Height /*base_height*/) const override { return true; }
   Height get_quorum_synced_height() const override { return final_height_; }
+  Height get_released_height() const override { return final_height_; }
   bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& /*order_tip*/) const override {
     return build_extension(parent).has_value();
   }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/known_failure.hpp"
 #include "validator/consensus_cluster.hpp"
 
 namespace proofledger {
@@ -86,19 +87,42 @@ TEST(FinalityTest, LostMessagesDoNotStallFinality) {
   EXPECT_TRUE(cluster.wait_until_final(20s));
 }
 
-TEST(FinalityDeathTest, ConflictingFinalityCertificatesAbort) {
+/// Sends a validator the finality certificate of a fork with `height` blocks, and its last header.
+void send_conflicting_certificate(ConsensusCluster& cluster, size_t height) {
+  const std::vector<BlockHeader> fork = make_test_headers(cluster.ledger.get_headers()[0], height, 7);
+  const BlockReference tip = make_reference(fork.back());
+  Transport& transport = cluster.get_producer_host(0).get_runtime().transport;
+  transport.send(first_validator, Channel::consensus,
+                 encode_consensus_message(cluster.chain.make_quorum_certificate(
+                     {.rank = {1, 100}, .tip = tip, .justify_rank = {1, 99}, .justify_tip = tip})));
+  cluster.simulator.run_for(20ms);
+  transport.send(first_validator, Channel::consensus, encode_consensus_message(HeaderResponse{{fork.back()}}));
+  cluster.simulator.run_for(1s);
+}
+
+TEST(FinalityTest, CertificateThatConflictsWithAFinalHeaderIsRefused) {
+  ConsensusCluster cluster;
+  cluster.add_blocks(1);
+  ASSERT_TRUE(cluster.wait_until_final(1s));
+  send_conflicting_certificate(cluster, 1);
+  EXPECT_LT(cluster.get_number(first_validator, "certified_round"), 100);
+  // The next block needs the vote of that validator.
+  cluster.get_validator_host(1).crash();
+  cluster.add_blocks(1);
+  EXPECT_TRUE(cluster.wait_until_final(20s));
+}
+
+TEST(FinalityDeathTest, CertificateOfALongerForkAbortsNoNode) {
   const auto finalize_conflict = [] {
     ConsensusCluster cluster;
     cluster.add_blocks(1);
     ASSERT_TRUE(cluster.wait_until_final(1s));
-    const BlockReference fork = make_reference(make_test_headers(cluster.ledger.get_headers()[0], 1, 7).back());
-    const ConsensusMessage message = cluster.chain.make_quorum_certificate(
-        {.rank = {1, 100}, .tip = fork, .justify_rank = {1, 99}, .justify_tip = fork});
-    cluster.get_producer_host(0).get_runtime().transport.send(first_validator, Channel::consensus,
-                                                              encode_consensus_message(message));
-    cluster.simulator.run_for(1s);
+    send_conflicting_certificate(cluster, 2);
+    std::_Exit(0);
   };
   EXPECT_DEATH(finalize_conflict(), "are both final at 1");
+  expect_known_failure("a certificate above the final height aborts the node once its headers show the fork",
+                       [&] { EXPECT_EXIT(finalize_conflict(), testing::ExitedWithCode(0), ""); });
 }
 
 }  // namespace

@@ -23,11 +23,12 @@ class EngineSequence final : public ProducerConsensus {
         record_file_(open_record_file(dependencies_)),
         epochs_({.runtime = dependencies_.runtime,
                  .store = dependencies_.handover_store,
+                 .headers = dependencies_.header_store,
                  .role = NodeRole::producer,
                  .identity_key = dependencies_.identity_key,
                  .create_engine = std::bind_front(&EngineSequence::create_engine, this),
                  .first_process_epoch = dependencies_.first_process_epoch,
-                 .is_chain_running = [this] { return engine_->is_challenge_confirmed(); }}) {
+                 .is_on_chain = std::bind_front(&ConsensusHost::is_on_chain, &dependencies_.host)}) {
     epochs_.start_engine();
   }
 

@@ -60,7 +60,7 @@ class ConsensusHost {
   /// Reports each verified halt recovery before consensus applies it.
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
   /// See ConsensusEngine.
-  virtual uint64_t adopt_generation_start(const StartGeneration& /*operation*/) { return 0; }
+  virtual void adopt_generation_start(const StartGeneration& /*operation*/) {}
   /// Returns the highest generation number that the holder has synced or finalized.
   virtual uint64_t get_generation_number() const { return 0; }
   /// See ConsensusEngine.
@@ -86,11 +86,15 @@ class ConsensusHost {
   virtual bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const = 0;
   /// Returns the height up to which this holder has the data of every block that it needs to continue.
   virtual Height get_durable_height() const = 0;
+  /// Returns true if `block` is on the chain that this holder executes.
+  virtual bool is_on_chain(const BlockKey& /*block*/) const { return false; }
   /// Returns true if this holder can read `tip` and each of its ancestors above `base_height` from its disk.
   /// Blocking, and called on a job queue.
   virtual bool has_intact_chain(BlockKey tip, Height base_height) const = 0;
   /// Returns the highest height whose finality certificate a release quorum of the current epoch's holders has synced.
   virtual Height get_quorum_synced_height() const = 0;
+  /// Returns the highest height whose receipts this holder may give to clients.
+  virtual Height get_released_height() const = 0;
 };
 
 class ProducerConsensus : public TransportHandler {

@@ -77,7 +77,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void add_executed_header(const BlockHeader& header) override { follower_.add_header(header); }
   void add_finality_proof(const FinalityProof& proof) override { follower_.add_finality_proof(proof); }
   Vote get_highest_vote() const override { return follower_.get_highest_certificate().vote; }
-  bool is_challenge_confirmed() const override { return follower_.get_recovery_height().has_value(); }
+  const Follower& get_follower() const override { return follower_; }
 
   void suspect_leader(std::string_view reason) override {
     // Until the host learns of a new view, it still reports on the previous leader.
@@ -116,9 +116,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
             .holder = std::move(inventory)};
   }
 
-  uint64_t adopt_generation_start(const StartGeneration& operation) override {
-    return host_.adopt_generation_start(operation);
-  }
+  void adopt_generation_start(const StartGeneration& operation) override { host_.adopt_generation_start(operation); }
+  uint64_t get_generation_number() const override { return host_.get_generation_number(); }
 
   void on_survey_received(const Survey& survey) override { host_.on_survey_received(survey); }
   bool is_first_process_after_epoch(const ChainContext& later_chain) const override {
@@ -563,18 +562,17 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   ProducerStatus make_status() const {
-    return {
-        .view = entered_view_,
-        .is_leading = leader_.has_value(),
-        .refused_view = pacemaker_.get_refused_view(),
-        .view_request = pacemaker_.get_own_request(),
-        .state = follower_.get_sync_state(),
-        .overdue_challenges = challenge_monitor_.list_challenges(),
-        .is_draining = pacemaker_.is_draining(),
-        .endorsed_join = endorsed_join_,
-        .acknowledgement = make_acknowledgement(),
-        .confirmation = sign_finality_confirmation(context_.chain, entered_view_, context_.self.index,
-                                                   follower_.get_headers().get_final_header().height, identity_key_)};
+    return {.view = entered_view_,
+            .is_leading = leader_.has_value(),
+            .refused_view = pacemaker_.get_refused_view(),
+            .view_request = pacemaker_.get_own_request(),
+            .state = follower_.get_sync_state(),
+            .overdue_challenges = challenge_monitor_.list_challenges(),
+            .is_draining = pacemaker_.is_draining(),
+            .endorsed_join = endorsed_join_,
+            .acknowledgement = make_acknowledgement(),
+            .confirmation = sign_finality_confirmation(context_.chain, entered_view_, context_.self.index,
+                                                       host_.get_released_height(), identity_key_)};
   }
 
   void send_status() {

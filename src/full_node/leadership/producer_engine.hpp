@@ -27,8 +27,6 @@ class ProducerEngine : public ConsensusEngine {
   virtual void add_executed_header(const BlockHeader& header) = 0;
   virtual void add_finality_proof(const FinalityProof& proof) = 0;
   virtual Vote get_highest_vote() const = 0;
-  /// Returns true once a finality certificate has followed this process's restart challenge.
-  virtual bool is_challenge_confirmed() const = 0;
   virtual void suspect_leader(std::string_view reason) = 0;
   virtual void set_leader_preference(LeaderPreference preference) = 0;
 };

@@ -28,13 +28,17 @@ GenerationGuard::GenerationGuard(Dependencies dependencies)
       operation_(file_.read_value()),
       synced_number_(operation_ ? operation_->start.generation.number : 0) {}
 
+bool GenerationGuard::is_new_start(const StartGeneration& operation) const {
+  const uint64_t highest_number =
+      std::max(get_finalized_number(), operation_ ? operation_->start.generation.number : 0);
+  return operation.start.generation.number > highest_number &&
+         verify_generation_start(context_.chain->chain_id, context_.chain->membership, operation);
+}
+
 void GenerationGuard::adopt_start(const StartGeneration& operation) {
+  if (!is_new_start(operation)) return;
   const GenerationStart& start = operation.start;
   const uint64_t number = start.generation.number;
-  if (number <= std::max(get_finalized_number(), operation_ ? operation_->start.generation.number : 0) ||
-      !verify_generation_start(context_.chain->chain_id, context_.chain->membership, operation)) {
-    return;
-  }
   context_.runtime.logger.warn(
       "governance has declared generation {}: blocks above height {} may be lost, and those up to {} are kept", number,
       start.generation.lock_height, start.kept_tip.height);

@@ -30,7 +30,9 @@ class GenerationGuard {
   /// Reads `path`, with blocking I/O.
   explicit GenerationGuard(Dependencies dependencies);
 
-  /// Ignores `operation` unless its number is the highest so far, and the current governance keys have signed it.
+  /// Returns true if the number of `operation` is the highest so far, and the current governance keys have signed it.
+  bool is_new_start(const StartGeneration& operation) const;
+  /// Ignores `operation` unless is_new_start().
   void adopt_start(const StartGeneration& operation);
   void send_pending_start(uint32_t peer_index) const;
   /// Returns the highest generation number that is synced to `path` or finalized.

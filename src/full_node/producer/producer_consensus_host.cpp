@@ -71,10 +71,16 @@ void ProducerNode::on_challenge_joined() {
   request_update();
 }
 
-uint64_t ProducerNode::adopt_generation_start(const StartGeneration& operation) {
-  sequencer_.get_generation_guard().adopt_start(operation);
-  if (sequencer_.get_generation_guard().is_pending()) replica_feed_.get_importer().disable();
-  return get_generation_number();
+void ProducerNode::adopt_generation_start(const StartGeneration& operation) {
+  GenerationGuard& guard = sequencer_.get_generation_guard();
+  // A copy of the cluster may be ahead of this chain. A holder that only lags gets the start from its peers.
+  const auto may_have_kept_tip = [&, &tip = operation.start.kept_tip] {
+    const BlockTree& tree = replica_.get_tree();
+    return !replica_.get_catch_up_height() || tip.height <= tree.get_final_height() ||
+           tree.find_entry(tip) != nullptr || has_intact_chain(tip, tip.height - 1);
+  };
+  if (guard.is_new_start(operation) && may_have_kept_tip()) guard.adopt_start(operation);
+  if (guard.is_pending()) replica_feed_.get_importer().disable();
 }
 
 HolderInventory ProducerNode::collect_inventory(Height final_height) {

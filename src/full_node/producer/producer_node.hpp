@@ -45,7 +45,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   bool is_proving_inherited_blocks() const override;
   void on_challenge_joined() override;
   void on_recovery_adopted(const SignedRecovery& recovery) override { sequencer_.get_fence().adopt_recovery(recovery); }
-  uint64_t adopt_generation_start(const StartGeneration& operation) override;
+  void adopt_generation_start(const StartGeneration& operation) override;
   uint64_t get_generation_number() const override { return sequencer_.get_generation_guard().get_durable_number(); }
   void on_survey_received(const Survey& survey) override { replica_feed_.get_importer().handle_survey(survey); }
   HolderInventory collect_inventory(Height final_height) override;
@@ -58,6 +58,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   void on_proposal_verified(const Vote& vote) override { holder_.get_releases().handle_proposal(vote); }
   void on_proposal_sent(const Vote& vote) override;
   Height get_durable_height() const override { return replica_.get_tree().get_durable_height(); }
+  bool is_on_chain(const BlockKey& block) const override { return replica_.get_tree().is_on_chain(block); }
   bool has_intact_chain(BlockKey tip, Height base_height) const override {
     return holder_.has_intact_chain(tip, base_height);
   }

@@ -49,6 +49,7 @@ ReplicaNode::ReplicaNode(const Runtime& runtime, const ChainContext& chain, Repl
           {.runtime = runtime,
            .store = *stores_.epochs,
            .role = NodeRole::replica,
+           .headers = stores_.header_store.get(),
            .on_handovers = [this](std::span<const Handover>) { start_epoch(); },
            .find_highest_certificate =
                [&store = *stores_.header_store] {

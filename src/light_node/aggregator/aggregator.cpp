@@ -41,6 +41,7 @@ class AggregatorEngine final : public ConsensusEngine, private FollowerListener 
     return status;
   }
 
+  const Follower& get_follower() const override { return follower_; }
   ConsensusState get_consensus_state() const override {
     return {.highest_certificate = follower_.get_highest_certificate()};
   }
@@ -101,7 +102,7 @@ class AggregatorNode final : public Node {
       : options_(std::move(options)),
         handovers_(std::move(handovers)),
         headers_(std::move(headers)),
-        epochs_({runtime, *handovers_, NodeRole::aggregator, identity_key_,
+        epochs_({runtime, *handovers_, *headers_, NodeRole::aggregator, identity_key_,
                  [this](const Runtime& engine_runtime, const EpochStart& epoch) -> ConsensusEngine& {
                    engine_ = std::make_unique<AggregatorEngine>(engine_runtime, epoch, options_, *headers_,
                                                                 [this] { epochs_.get_tracker().note_progress(); });

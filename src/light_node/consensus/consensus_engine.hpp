@@ -5,9 +5,12 @@
 
 namespace proofledger {
 
+class Follower;
+
 /// A producer's, validator's or aggregator's part in the consensus of one epoch.
 class ConsensusEngine : public Node {
  public:
+  virtual const Follower& get_follower() const = 0;
   virtual ConsensusState get_consensus_state() const = 0;
   /// `recovery` is verified, and for this epoch. `is_named` says that its process_ids has this process.
   virtual void apply_recovery(const HaltRecovery& recovery, bool is_named) = 0;
@@ -18,8 +21,10 @@ class ConsensusEngine : public Node {
   virtual bool is_first_process_after_epoch(const ChainContext& /*later_chain*/) const { return false; }
   /// Precedes apply_recovery().
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
-  /// Passes the unverified `operation` to a holder. Returns the number of a GenerationAnnouncement.
-  virtual uint64_t adopt_generation_start(const StartGeneration& /*operation*/) { return 0; }
+  /// Passes a client's unverified `operation` to a holder.
+  virtual void adopt_generation_start(const StartGeneration& /*operation*/) {}
+  /// Returns the highest generation number that a holder has synced or finalized.
+  virtual uint64_t get_generation_number() const { return 0; }
 };
 
 }  // namespace proofledger

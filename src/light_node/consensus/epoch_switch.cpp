@@ -1,5 +1,7 @@
 #include "consensus/epoch_switch.hpp"
 
+#include "consensus/follower.hpp"
+
 namespace proofledger {
 
 EpochSwitch::EpochSwitch(Dependencies dependencies)
@@ -10,6 +12,7 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
                 .store = dependencies_.store,
                 .role = dependencies_.role,
                 .identity_key = dependencies_.identity_key.get_public_key(),
+                .headers = &dependencies_.headers,
                 .on_handovers =
                     [this](std::span<const Handover> handovers) {
                       add_handovers(handovers);
@@ -18,8 +21,10 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
                     },
                 .on_peer_epoch = [this](NodeId peer) { connect_to_engine(peer); },
                 .on_halt_message = std::bind_front(&EpochSwitch::handle_halt_message, this),
-                .find_highest_certificate = [this] { return engine_->get_consensus_state().highest_certificate; },
-                .is_chain_running = dependencies_.is_chain_running,
+                .find_highest_certificate = [this] { return find_highest_certificate(); },
+                .is_chain_running = [this] { return engine_->get_follower().get_recovery_height().has_value(); },
+                .is_on_chain = dependencies_.is_on_chain,
+                .is_trusted_peer = [this](NodeId peer) { return is_trusted_peer(peer); },
                 .on_handover_refuted = dependencies_.on_handover_refuted}) {
   for (Epoch epoch = 0; epoch < tracker_.get_chain()->membership.epoch;) {
     const std::vector<Handover> handovers = dependencies_.store.read_handovers(epoch, handover_batch_size_max);
@@ -28,6 +33,17 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
     epoch += handovers.size();
   }
   tracker_.note_progress();
+}
+
+// A holder's report lists its stored blocks, which is too slow for each check of a candidate.
+QuorumCertificate EpochSwitch::find_highest_certificate() const {
+  return dependencies_.role == NodeRole::producer ? engine_->get_follower().get_highest_certificate()
+                                                  : engine_->get_consensus_state().highest_certificate;
+}
+
+// Thousands of validators cannot each ask f + 1 holders, so hand-overs pass down the overlay, but never up.
+bool EpochSwitch::is_trusted_peer(NodeId peer) const {
+  return dependencies_.role != NodeRole::producer && (peer == bootstrap_peer || dialled_peers_.contains(peer));
 }
 
 void EpochSwitch::add_handovers(std::span<const Handover> handovers) {

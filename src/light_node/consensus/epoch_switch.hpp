@@ -19,6 +19,7 @@ class EpochSwitch final : public Node, private Scheduler {
   struct Dependencies {
     Runtime runtime;
     HandoverStore& store;
+    const HeaderStore& headers;
     NodeRole role;
     const SigningKey& identity_key;
     /// Creates the engine of an epoch, and destroys the previous one.
@@ -26,7 +27,7 @@ class EpochSwitch final : public Node, private Scheduler {
     /// The result of find_first_process_epoch() in the previous release's process, if this node is its first successor.
     std::optional<Epoch> first_process_epoch;
     /// See EpochTracker for these two.
-    std::function<bool()> is_chain_running;
+    std::function<bool(const BlockKey&)> is_on_chain;
     std::function<void(const FinalityProof&)> on_handover_refuted;
   };
 
@@ -80,6 +81,8 @@ class EpochSwitch final : public Node, private Scheduler {
   void schedule(Duration delay, Callback callback) override;
   JobQueue& create_job_queue(std::string_view name, unsigned thread_count) override;
 
+  QuorumCertificate find_highest_certificate() const;
+  bool is_trusted_peer(NodeId peer) const;
   void add_handovers(std::span<const Handover> handovers);
   void replace_engine_when_idle();
   void connect_to_engine(NodeId peer);

@@ -1,14 +1,14 @@
 #pragma once
 
 // A lying leader can finalize a block with the validators alone, and reads at honest holders then omit it. So a
-// validator shows a height as final only once a release quorum has signed that it knows so. Every read quorum has an
-// honest one of those holders. See journal/bugs/api/validator-ahead-of-reads.md.
+// validator shows a height as final only once a release quorum has signed that it has released it. Every read quorum
+// has an honest one of those holders. See journal/bugs/api/validator-ahead-of-reads.md.
 
 #include "chain/chain_context.hpp"
 
 namespace proofledger {
 
-/// A holder's statement that it has verified the finality of `height`.
+/// A holder's statement that it has released `height`: the block is final, and has enough copies.
 struct FinalityConfirmation {
   uint32_t holder_index = 0;
   Height height = 0;

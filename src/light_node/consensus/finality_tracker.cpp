@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration fetch_timeout = 500ms;
 constexpr Duration empty_response_delay = 50ms;
+constexpr Duration conflict_log_interval = 10s;
 constexpr size_t finality_response_header_count = 512;
 /// Bounds what a power cut on all nodes takes from the stores, well within finality_header_count_max.
 constexpr Height sync_interval_heights = 1024;
@@ -47,6 +48,22 @@ FinalityTracker::FinalityTracker(ConsensusContext& context, HeaderStore& store, 
 
 Height FinalityTracker::get_target_height() const {
   return std::max(headers_.get_final_header().height, target_ ? target_->vote.justify_tip.height : 0);
+}
+
+bool FinalityTracker::accept_committed_block(const BlockReference& block) {
+  const BlockHeader& final_header = headers_.get_final_header();
+  if (block.height > final_header.height) return true;
+  const auto header = store_.read_header(block.height);
+  if (!header || hash_header(*header) == block.header_hash) return true;
+  is_chain_discarded_ = try_discard_chain_();
+  if (!is_chain_discarded_ && context_.get_time() >= next_conflict_log_time_) {
+    next_conflict_log_time_ = context_.get_time() + conflict_log_interval;
+    context_.runtime.logger.error(
+        "refusing a certificate for header {} at height {}, where header {} is final: this node or its peer has a lost "
+        "chain, or that of a copy of the cluster",
+        format_hex(block.header_hash), block.height, format_hex(hash_header(*header)));
+  }
+  return false;
 }
 
 void FinalityTracker::add_certificate(const QuorumCertificate& certificate) {

@@ -8,8 +8,8 @@
 namespace proofledger {
 
 /// Appends what finality certificates finalize to the HeaderStore, fetches missing headers from the upstreams with
-/// failover, and serves headers to others. Aborts if two different headers are final at one height, unless the
-/// node discards its chain.
+/// failover, and serves headers to others. Aborts if a certificate that it has accepted leads to another header
+/// at a final height, unless the node discards its chain.
 class FinalityTracker {
  public:
   /// `on_finalized` receives each proof after the store has it. `try_discard_chain` is called at a conflict. If it
@@ -17,6 +17,9 @@ class FinalityTracker {
   FinalityTracker(ConsensusContext& context, HeaderStore& store, HeaderTree& headers,
                   std::function<void(const FinalityProof&)> on_finalized, std::function<bool()> try_discard_chain);
 
+  /// Returns false if `block`, which a verified certificate commits, conflicts with a final header. The certificate is
+  /// then of a lost chain or a copy of the cluster, unless this node's chain is; it discards that if it may.
+  bool accept_committed_block(const BlockReference& block);
   /// `certificate` must be verified and finalizing.
   void add_certificate(const QuorumCertificate& certificate);
   /// `proof` must be verified.
@@ -68,6 +71,7 @@ class FinalityTracker {
   std::optional<QuorumCertificate> target_;
   bool is_appending_ = false;
   bool is_chain_discarded_ = false;
+  TimePoint next_conflict_log_time_ = TimePoint::min();
   Height synced_height_;
   /// The height of the last prune_through() that was queued.
   Height pruned_height_ = 0;

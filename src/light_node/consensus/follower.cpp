@@ -145,8 +145,10 @@ void Follower::verify_certificate(const QuorumCertificate& certificate,
   certificate_verifier_.verify_aggregate(
       hash_vote(context_.chain.chain_id, certificate.vote), certificate.aggregate,
       [this, vote = certificate.vote, on_verified = std::move(on_verified)](const auto& aggregate) {
-        if (aggregate) {
-          const QuorumCertificate verified{vote, *aggregate};
+        // A lower certificate may commit a block that a later view has replaced, unless it finalizes it.
+        const QuorumCertificate verified{vote, aggregate.value_or(AggregateSignature())};
+        const bool must_extend_chain = verified.is_finalizing() || vote.rank > certificates_.get_highest_rank();
+        if (aggregate && (!must_extend_chain || finality_.accept_committed_block(vote.justify_tip))) {
           on_verified(&verified);
         } else {
           on_verified(nullptr);

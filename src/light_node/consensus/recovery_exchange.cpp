@@ -1,6 +1,7 @@
 #include "consensus/recovery_exchange.hpp"
 
 #include "base/overloaded.hpp"
+#include "consensus/recovery_checks.hpp"
 
 namespace proofledger {
 
@@ -26,12 +27,11 @@ Status RecoveryExchange::handle_message(NodeId peer, const HaltMessage& message)
                                  return Status();
                                },
                                [&](const GenerationRequest& request) {
-                                 if (request.recovery_epoch < dependencies_.chain->membership.epoch) return Status();
-                                 const uint64_t number = dependencies_.engine.adopt_generation_start(request.operation);
-                                 send_message(peer, encode_halt_message(GenerationAnnouncement{number}));
+                                 handle_generation_request(peer, request);
                                  return Status();
                                },
-                               [](const GenerationAnnouncement&) { return Status(); }},
+                               [](const GenerationAnnouncement&) { return Status(); },
+                               [](const RecoveryRefusal&) { return Status(); }},
                     message);
 }
 
@@ -90,11 +90,29 @@ void RecoveryExchange::handle_announcement(NodeId peer, const RecoveryAnnounceme
   }
 }
 
+void RecoveryExchange::handle_generation_request(NodeId peer, const GenerationRequest& request) const {
+  const auto& [runtime, chain, identity_key, engine] = dependencies_;
+  if (request.recovery_epoch < chain->membership.epoch) return;
+  const GenerationStart& start = request.operation.start;
+  if (start.generation.number > engine.get_generation_number() && is_start_outdated(engine.get_follower(), start)) {
+    return send_message(peer, encode_halt_message(RecoveryRefusal{start.generation.number}));
+  }
+  // A start of a later epoch has blocks that this holder cannot compare yet. Its peers pass it on.
+  if (request.recovery_epoch == chain->membership.epoch) engine.adopt_generation_start(request.operation);
+  send_message(peer, encode_halt_message(GenerationAnnouncement{engine.get_generation_number()}));
+}
+
 Status RecoveryExchange::handle_recovery(NodeId peer, const SignedRecovery& signed_recovery) {
   const auto& [runtime, chain, identity_key, engine] = dependencies_;
   const HaltRecovery& recovery = signed_recovery.recovery;
   if (recovery.lock.vote.epoch == chain->membership.epoch && recovery.view_floor > view_floor_) {
     PROOFLEDGER_RETURN_IF_ERROR(verify_signed_recovery(*chain, signed_recovery));
+    // A generation that has started needs its view floor, even if the chain has abandoned the lock since.
+    if (engine.get_generation_number() != recovery.view_floor &&
+        is_lock_foreign(engine.get_follower(), recovery, peer.role == NodeRole::client)) {
+      if (peer.role == NodeRole::client) send_message(peer, encode_halt_message(RecoveryRefusal{recovery.view_floor}));
+      return {};
+    }
     view_floor_ = recovery.view_floor;
     recovery_message_ = encode_halt_message(signed_recovery);
     runtime.logger.info("governance has signed a recovery: view floor {}, lock at height {}", view_floor_,

@@ -49,6 +49,7 @@ class RecoveryExchange {
   Status handle_survey(NodeId peer, const SignedSurvey& signed_survey);
   Status handle_report(const SignedReport& signed_report);
   void handle_announcement(NodeId peer, const RecoveryAnnouncement& announcement);
+  void handle_generation_request(NodeId peer, const GenerationRequest& request) const;
   Status handle_recovery(NodeId peer, const SignedRecovery& signed_recovery);
   void announce_recovery(NodeId peer) const;
   void send_message(NodeId peer, const SharedBytes& message) const;

@@ -15,6 +15,7 @@ AdmissionNode::AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverSto
                 .role = role,
                 .identity_key = identity_key,
                 .on_handovers = [this](std::span<const Handover>) { tracker_.start_epoch(); },
+                .is_trusted_peer = [](NodeId peer) { return peer == bootstrap_peer; },
                 .on_handover_refuted =
                     [this, runtime, role](const FinalityProof& proof) {
                       if (role == NodeRole::replica) abandon_chain(runtime, proof);

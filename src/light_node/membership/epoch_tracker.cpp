@@ -9,6 +9,7 @@ namespace proofledger {
 namespace {
 
 constexpr Duration tick_interval = 500ms;
+constexpr uint64_t candidate_warning_tick_count = 4;
 constexpr Duration record_scrub_interval = 10s;
 /// A removed relay or producer keeps its links this long, because others may get the hand-over only through it.
 constexpr Duration slot_grace_duration = 1s;
@@ -56,6 +57,7 @@ EpochTracker::EpochTracker(Dependencies dependencies)
       chain_(dependencies_.store.get_chain()),
       slot_(find_member_slot(*chain_, dependencies_.role, dependencies_.identity_key)),
       bootstrap_(dependencies_.runtime, slot_ || !is_member_role(dependencies_.role)),
+      bootstrap_link_(dynamic_cast<BootstrapLink*>(&dependencies_.runtime.transport)),
       append_queue_(dependencies_.runtime.scheduler.create_job_queue("handover-append", 1)),
       read_queue_(dependencies_.runtime.scheduler.create_job_queue("handover-read", 1)),
       running_epoch_(chain_->membership.epoch),
@@ -81,6 +83,7 @@ void EpochTracker::on_connected(NodeId peer) {
 
 void EpochTracker::on_disconnected(NodeId peer) {
   peers_.erase(peer);
+  candidates_.remove_peer(peer, dependencies_.runtime.scheduler.get_time());
 }
 
 Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
@@ -94,6 +97,7 @@ Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
   if (peer == bootstrap_peer) bootstrap_.note_response();
   if (const auto* status = std::get_if<EpochStatus>(&*decoded)) return handle_status(peer, *status);
   if (const auto* recovery = std::get_if<HaltMessage>(&*decoded)) {
+    if (const auto* survey = std::get_if<SignedSurvey>(recovery)) handle_survey(*survey);
     return dependencies_.on_halt_message ? dependencies_.on_halt_message(peer, *recovery) : Status();
   }
   if (auto* refutation = std::get_if<HandoverRefutation>(&*decoded)) {
@@ -126,18 +130,6 @@ Status EpochTracker::handle_refutation(NodeId peer, QuorumCertificate certificat
   return {};
 }
 
-bool EpochTracker::accept_unrefuted_batch(const Batch& batch) {
-  if (!batch.sender || batch.handovers.empty() || !dependencies_.find_highest_certificate) return true;
-  const std::optional<QuorumCertificate> certificate = dependencies_.find_highest_certificate();
-  const Status status = certificate ? check_handover_conflict(certificate->vote, batch.handovers.front()) : Status();
-  if (status) return true;
-  reject_batch(batch.sender, status.error());
-  if (const auto entry = peers_.find(*batch.sender); entry != peers_.end() && dependencies_.is_chain_running) {
-    entry->second.refutation = encode_shared(MembershipMessage(HandoverRefutation{*certificate}));
-  }
-  return false;
-}
-
 // A node of a later epoch may have no key that this one knows, and then connects as a client. If its batch is dropped,
 // it sends another on its next link.
 Status EpochTracker::handle_batch(NodeId peer, std::vector<Handover> handovers) {
@@ -152,7 +144,18 @@ Status EpochTracker::handle_batch(NodeId peer, std::vector<Handover> handovers) 
     };
     if (std::ranges::count_if(batches_, is_from_client) >= client_batch_count_max) return {};
   }
-  if (!state.is_ignored) queue_batch(peer, std::move(handovers));
+  if (state.is_ignored) return {};
+  if (std::ranges::any_of(handovers, [](const Handover& handover) { return handover.finality.headers.size() != 1; })) {
+    reject_batch(peer, {"handover_invalid", "a hand-over must have exactly 1 header"});
+    return {};
+  }
+  if (peer.role == NodeRole::producer && chain_->is_member(peer) && chain_->membership.epoch == running_epoch_) {
+    candidates_.add_report(peer, chain_->get_identity_key(peer), handovers);
+  } else if (peer == bootstrap_peer && bootstrap_link_ != nullptr) {
+    if (const auto key = bootstrap_link_->find_bootstrap_key()) candidates_.add_report(peer, *key, handovers);
+  }
+  state.has_sent_batch = true;
+  queue_batch(peer, std::move(handovers));
   return {};
 }
 
@@ -186,7 +189,7 @@ void EpochTracker::send_status(NodeId peer) {
 }
 
 void EpochTracker::queue_batch(std::optional<NodeId> sender, std::vector<Handover> handovers) {
-  std::erase_if(batches_, [&](const Batch& batch) { return batch.sender == sender; });
+  std::erase_if(batches_, [&](const Batch& batch) { return sender && batch.sender == sender; });
   batches_.push_back({sender, std::move(handovers)});
   append_next_batch();
 }
@@ -202,7 +205,15 @@ void EpochTracker::append_next_batch() {
     }
     std::erase_if(batch->handovers, [&](const Handover& handover) { return handover.delta.epoch < stored_epoch_; });
     if (batch->handovers.empty() && !replacement) continue;
-    if (!accept_unrefuted_batch(*batch)) continue;
+    if (batch->sender && !batch->handovers.empty()) {
+      if (!accept_unrefuted_handover({*batch->sender}, batch->handovers.front())) continue;
+      if (!is_batch_accepted(*batch)) {
+        add_candidate(*batch->sender, std::exchange(batch->handovers, {}));
+        // The repair needs no other sender, since the store knows the hash of the corrupt record.
+        if (replacement) batches_.push_front({batch->sender, {std::move(*replacement)}});
+        continue;
+      }
+    }
     is_appending_ = true;
     run_job(
         append_queue_,
@@ -240,6 +251,8 @@ void EpochTracker::adopt_handovers(std::span<const Handover> handovers) {
   const Runtime& runtime = dependencies_.runtime;
   const bool has_missed_epochs = stored_epoch_ != chain_->membership.epoch;
   stored_epoch_ = chain->membership.epoch;
+  // The next status makes their senders repeat those that are still needed.
+  candidates_.get_candidates().clear();
   latest_batch_ = encode_batch({handovers.back()});
   runtime.logger.info("epoch {} begins after height {}", stored_epoch_, chain->base_header.height);
   push_handovers();
@@ -324,15 +337,28 @@ void EpochTracker::run_tick() {
       dependencies_.runtime.transport.send(peer, Channel::membership, std::exchange(state.refutation, nullptr));
     }
   }
+  candidates_.remove_expired(dependencies_.runtime.scheduler.get_time());
+  update_candidates();
+  append_next_batch();
+  for (HandoverCandidates::Candidate& candidate : candidates_.get_candidates()) {
+    if (++candidate.tick_count != candidate_warning_tick_count) continue;
+    dependencies_.runtime.logger.warn(
+        "not storing the hand-over at height {}: too few holders have sent it, so it may be of a lost chain",
+        candidate.handovers.front().finality.headers.front().height);
+  }
+  const bool needs_reports = !candidates_.get_candidates().empty();
   const bool is_delivery_in_doubt = is_handover_delivery_in_doubt();
   const bool needs_repair = dependencies_.store.find_damaged_epoch().has_value();
   // Another endpoint may have the hand-over that this one lacks, or lack one that it has.
-  if (const auto entry = peers_.find(bootstrap_peer); (is_delivery_in_doubt || !slot_) && !needs_repair &&
-                                                      entry != peers_.end() && entry->second.epoch == stored_epoch_) {
-    bootstrap_.expire_attempt();
+  if (const auto entry = peers_.find(bootstrap_peer); entry != peers_.end() && !needs_repair) {
+    const bool has_same_epoch = entry->second.epoch == stored_epoch_;
+    if (needs_reports ? has_same_epoch || entry->second.has_sent_batch
+                      : has_same_epoch && (is_delivery_in_doubt || !slot_)) {
+      bootstrap_.expire_attempt();
+    }
   }
   const bool has_member_link = !peers_.empty() && is_member_role(peers_.begin()->first.role);
-  bootstrap_.update_attempt(has_member_link && !is_delivery_in_doubt && !needs_repair);
+  bootstrap_.update_attempt(has_member_link && !is_delivery_in_doubt && !needs_repair && !needs_reports);
 }
 
 // Holders that joined together have links to each other, while those that lack their hand-over refuse them.
@@ -354,6 +380,8 @@ bool EpochTracker::is_handover_delivery_in_doubt() const {
 void EpochTracker::note_progress() {
   progress_time_ = dependencies_.runtime.scheduler.get_time();
   bootstrap_.note_progress();
+  update_candidates();
+  append_next_batch();
 }
 
 bool EpochTracker::is_in_same_epoch(NodeId peer) const {

@@ -3,16 +3,23 @@
 #include <deque>
 #include <map>
 
+#include "chain/bootstrap_link.hpp"
 #include "membership/bootstrap_dialler.hpp"
+#include "membership/handover_candidates.hpp"
 #include "membership/handover_store.hpp"
 #include "membership/member_slot.hpp"
 #include "membership/messages.hpp"
 #include "runtime/node.hpp"
+#include "storage/header_store.hpp"
 
 namespace proofledger {
 
 /// Exchanges hand-overs with the peers of a node of any role, and verifies and stores them. The node passes on all link
 /// events and the messages of Channel::membership.
+///
+/// A peer's hand-over is never stored if it conflicts with the node's final headers. Otherwise it stays a candidate in
+/// memory until the node's own chain includes it, f + 1 holders or a trusted peer have sent it, or a recovery surveys a
+/// node that has seen no running chain. spec/adoption.pml models this.
 class EpochTracker final : public TransportHandler {
  public:
   struct Dependencies {
@@ -20,6 +27,8 @@ class EpochTracker final : public TransportHandler {
     HandoverStore& store;
     NodeRole role;
     PublicKey identity_key;
+    /// Null if the node stores no headers.
+    const HeaderStore* headers = nullptr;
     /// Receives new hand-overs once they are durable, unless they remove the node from its index or activate another
     /// release. The node then calls start_epoch(), at once or later.
     std::function<void(std::span<const Handover>)> on_handovers;
@@ -29,10 +38,15 @@ class EpochTracker final : public TransportHandler {
     std::function<Status(NodeId peer, const HaltMessage&)> on_halt_message;
     /// Optional. The node rejects a peer's hand-over that this certificate contradicts.
     std::function<std::optional<QuorumCertificate>()> find_highest_certificate;
-    /// Optional. Returns true once the node's chain has finalized a block during this process. From then on, the sender
-    /// of such a hand-over gets the certificate. Before, the node may itself be restored from a backup of a lost chain.
+    /// Optional. Returns true once the node's chain has finalized a block during this process. From then on, a holder
+    /// answers such a hand-over with the certificate. Before, the node may itself be restored from a backup.
     std::function<bool()> is_chain_running;
-    /// Optional. Gets the finality proof of a stored hand-over that a holder has refuted.
+    /// For a holder. Returns true if the block is on the chain that it executes.
+    std::function<bool(const BlockKey&)> is_on_chain;
+    /// Optional. Returns true if the hand-overs of `peer` need no other sender.
+    std::function<bool(NodeId peer)> is_trusted_peer;
+    /// Optional. Gets the finality proof of a stored hand-over that a holder has refuted, or of one that the node would
+    /// have stored but for a conflict with its final headers.
     std::function<void(const FinalityProof&)> on_handover_refuted;
     /// For a replica, whose chain may be a lost one. A holder that it can dial then gets hand-overs only from
     /// send_handover(), unless this returns true for its index.
@@ -70,6 +84,7 @@ class EpochTracker final : public TransportHandler {
     /// A batch is on its way, or was not followed by a status.
     bool has_batch = false;
     bool has_own_status = false;
+    bool has_sent_batch = false;
     /// It sent an invalid hand-over on this link.
     bool is_ignored = false;
     /// The statuses that it was sent and has not answered with a batch.
@@ -80,7 +95,7 @@ class EpochTracker final : public TransportHandler {
   };
 
   struct Batch {
-    /// Nothing for this node.
+    /// Nothing for this node's own hand-over, and for the accepted prefix of a candidate.
     std::optional<NodeId> sender;
     std::vector<Handover> handovers;
   };
@@ -88,8 +103,20 @@ class EpochTracker final : public TransportHandler {
   Status handle_status(NodeId peer, const EpochStatus& status);
   Status handle_batch(NodeId peer, std::vector<Handover> handovers);
   Status handle_refutation(NodeId peer, QuorumCertificate certificate);
-  /// Returns false, and rejects `batch`, if the node's highest certificate contradicts its first hand-over.
-  bool accept_unrefuted_batch(const Batch& batch);
+  void handle_survey(const SignedSurvey& signed_survey);
+  /// Returns false, and rejects the batch of each sender, if the node's highest certificate contradicts `handover`.
+  bool accept_unrefuted_handover(const std::set<NodeId>& senders, const Handover& handover);
+  /// Returns the number of `handovers` that the node's own chain includes, or their conflict with its final headers.
+  Result<size_t> count_own_handovers(std::span<const Handover> handovers) const;
+  /// Returns true if the hand-overs of `senders` need no report of a holder.
+  bool is_source_trusted(const std::set<NodeId>& senders) const;
+  /// Returns true if `batch` can be stored without becoming a candidate.
+  bool is_batch_accepted(const Batch& batch) const;
+  void add_candidate(NodeId sender, std::vector<Handover> handovers);
+  /// Queues the accepted hand-overs of the candidates, and drops the conflicting ones.
+  void update_candidates();
+  /// Returns false if `candidate` must be dropped.
+  bool update_candidate(const HandoverCandidates::Candidate& candidate);
   void send_status(NodeId peer);
   void queue_batch(std::optional<NodeId> sender, std::vector<Handover> handovers);
   void append_next_batch();
@@ -107,6 +134,9 @@ class EpochTracker final : public TransportHandler {
   std::shared_ptr<const ChainContext> chain_;
   const std::optional<MemberSlot> slot_;
   BootstrapDialler bootstrap_;
+  /// Null if the transport has none.
+  BootstrapLink* const bootstrap_link_;
+  HandoverCandidates candidates_;
   JobQueue& append_queue_;
   JobQueue& read_queue_;
   /// The epoch that the peers are told of.
@@ -118,7 +148,10 @@ class EpochTracker final : public TransportHandler {
   std::deque<Batch> batches_;
   /// The encoded batch of the hand-over that leads to stored_epoch_; null until this process has stored one.
   SharedBytes latest_batch_;
+  /// A job of `append_queue_` verifies or stores a batch.
   bool is_appending_ = false;
+  /// A verified survey has arrived before the chain ran.
+  bool is_surveyed_ = false;
   /// The jobs of read_and_send_batch().
   uint32_t read_count_ = 0;
   std::optional<TimePoint> slot_change_time_;

@@ -43,8 +43,14 @@ struct GenerationAnnouncement {
   uint64_t number = 0;
 };
 
+/// A holder's answer to a client's recovery or GenerationRequest that does not fit its chain. It needs no signatures on
+/// the start, so a client can ask all holders before any adopts it.
+struct RecoveryRefusal {
+  View view_floor = 0;
+};
+
 using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery, GenerationRequest,
-                                 GenerationAnnouncement>;
+                                 GenerationAnnouncement, RecoveryRefusal>;
 using MembershipMessage = std::variant<EpochStatus, HandoverBatch, HaltMessage, HandoverRefutation>;
 
 inline SharedBytes encode_halt_message(HaltMessage message) {

@@ -145,7 +145,7 @@ Status Connection::authenticate_peer() {
   protocol_version_ = get_protocol_version(environment_.self.role, peer->role);
   traffic_ = &environment_.traffic.at(static_cast<size_t>(peer->role));
   decoder_.emplace(get_message_policy(environment_.chain, peer->role, environment_.self.role));
-  on_event_(PeerAuthenticated{*peer, *peer == bootstrap_peer ? std::nullopt : *key});
+  on_event_(PeerAuthenticated{*peer, *key});
   return {};
 }
 

@@ -57,7 +57,7 @@ struct ConnectionEnvironment {
 /// The TLS handshake is complete. A client's index is not assigned yet.
 struct PeerAuthenticated {
   NodeId peer;
-  /// The key of a member.
+  /// The key of a member, or of a bootstrap endpoint.
   std::optional<PublicKey> key;
 };
 

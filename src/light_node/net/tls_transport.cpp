@@ -113,6 +113,16 @@ size_t TlsTransport::get_queued_size(NodeId peer, Channel channel) const {
   return connection != nullptr ? connection->get_queued_size() : 0;
 }
 
+std::optional<PublicKey> TlsTransport::find_bootstrap_key() const {
+  const auto link = links_.find(bootstrap_peer);
+  const SlotPtr slot = link == links_.end() ? nullptr : link->second.selected[ConnectionKind::control];
+  return slot ? slot->peer_key : std::nullopt;
+}
+
+void TlsTransport::add_bootstrap_address(const std::string& address) {
+  if (std::ranges::count(options_.bootstrap_addresses, address) == 0) options_.bootstrap_addresses.push_back(address);
+}
+
 void TlsTransport::set_membership(const std::shared_ptr<const ChainContext>& chain) {
   if (options_.has_fixed_peers) return;
   const std::shared_ptr<const ChainContext> previous = environment_.membership.replace_chain(chain);
@@ -123,9 +133,8 @@ void TlsTransport::set_membership(const std::shared_ptr<const ChainContext>& cha
   const bool is_next_epoch = chain->membership.epoch == previous->membership.epoch + 1;
   for (const ProducerMember& holder : previous->membership.producers) {
     if (is_next_epoch && environment_.self.role < NodeRole::client && !holder.is_vacant() &&
-        std::ranges::count(chain->membership.producers, holder.address, &ProducerMember::address) == 0 &&
-        std::ranges::count(options_.bootstrap_addresses, holder.address) == 0) {
-      options_.bootstrap_addresses.push_back(holder.address);
+        std::ranges::count(chain->membership.producers, holder.address, &ProducerMember::address) == 0) {
+      add_bootstrap_address(holder.address);
     }
   }
   const Error reason{closed_code, fmt::format("the key is not a member in epoch {}", chain->membership.epoch)};
@@ -362,11 +371,12 @@ void TlsTransport::handle_event(const SlotPtr& slot, ConnectionEvent event) {
 
 void TlsTransport::handle_authentication(const SlotPtr& slot, PeerAuthenticated authenticated) {
   auto& [peer, key] = authenticated;
-  if (key && environment_.membership.get_chain()->get_identity_key(peer) != *key) {
+  if (key && peer != bootstrap_peer && environment_.membership.get_chain()->get_identity_key(peer) != *key) {
     return refuse_connection(slot, {"peer_unknown", "the key has left the membership during the handshake"});
   }
   if (peer.role == NodeRole::client) peer.index = next_client_index_++;
   slot->peer = peer;
+  slot->peer_key = key;
   if (!is_selector(peer)) send_hello(*slot);
 }
 

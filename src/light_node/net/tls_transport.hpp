@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "chain/bootstrap_link.hpp"
 #include "net/client_dispatcher.hpp"
 #include "net/connection.hpp"
 #include "net/connection_quota.hpp"
@@ -18,7 +19,7 @@ namespace proofledger {
 /// Of two peers, the lower NodeId selects which connections form their link. The other sends its hello first, on every
 /// connection; the selector answers only on those that it selects. The two hellos' session ids tell a simultaneous dial
 /// (equal ids: the newer connection is refused) from a peer that has lost the link (other ids: the link is replaced).
-class TlsTransport final : public Transport {
+class TlsTransport final : public Transport, public BootstrapLink {
  public:
   struct Dependencies {
     const ChainContext& chain;
@@ -40,6 +41,8 @@ class TlsTransport final : public Transport {
   bool send(NodeId peer, Channel channel, SharedBytes message) override;
   size_t get_queued_size(NodeId peer, Channel channel) const override;
   void set_membership(const std::shared_ptr<const ChainContext>& chain) override;
+  std::optional<PublicKey> find_bootstrap_key() const override;
+  void add_bootstrap_address(const std::string& address) override;
 
   void add_status(NodeStatus& status) const;
   /// Closes all sockets. The event loops must have stopped.
@@ -53,6 +56,8 @@ class TlsTransport final : public Transport {
     std::string address;
     /// Known from the start if dialled, and otherwise once authenticated.
     std::optional<NodeId> peer;
+    /// Set by the handshake, unless the peer is a client.
+    std::optional<PublicKey> peer_key;
     bool is_dialled = false;
     ConnectionKind kind = ConnectionKind::control;
     /// The session id in this node's hello.

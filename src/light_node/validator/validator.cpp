@@ -110,6 +110,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     return status;
   }
 
+  const Follower& get_follower() const override { return follower_; }
   ConsensusState get_consensus_state() const override { return voter_.get_consensus_state(); }
 
   bool is_first_process_after_epoch(const ChainContext& later_chain) const override {
@@ -326,6 +327,7 @@ class ValidatorNode final : public Validator {
         stores_(std::move(stores)),
         epochs_({.runtime = runtime,
                  .store = *stores_.handovers,
+                 .headers = *stores_.headers,
                  .role = NodeRole::validator,
                  .identity_key = identity_key_,
                  .create_engine = std::bind_front(&ValidatorNode::create_engine, this),

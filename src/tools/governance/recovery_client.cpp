@@ -53,7 +53,9 @@ void RecoveryClient::start_application(const RecoveryDraft& draft, Duration time
       Application{.signed_recovery = draft.signed_recovery, .on_done = std::move(on_done), .start_time = now};
   if (!draft.generation) return broadcast_request(draft.signed_recovery);
   application_->generation_numbers.emplace();
-  broadcast_request(GenerationRequest{draft.get_recovery().lock.vote.epoch, *draft.generation});
+  const Epoch epoch = draft.get_recovery().lock.vote.epoch;
+  application_->withheld_request = {epoch, *draft.generation};
+  broadcast_request(GenerationRequest{epoch, {.start = draft.generation->start}});
 }
 
 void RecoveryClient::on_connected(NodeId peer) {
@@ -80,6 +82,10 @@ Status RecoveryClient::on_message(NodeId peer, Channel channel, ByteSpan message
   if (const auto* announcement = std::get_if<GenerationAnnouncement>(halt_message);
       announcement && application_ && application_->generation_numbers) {
     (*application_->generation_numbers)[peer] = announcement->number;
+  }
+  if (const auto* refusal = std::get_if<RecoveryRefusal>(halt_message);
+      refusal && application_ && refusal->view_floor == application_->signed_recovery.recovery.view_floor) {
+    application_->refusing_holders.insert(peer);
   }
   if (const auto* earlier = std::get_if<SignedSurvey>(halt_message);
       earlier && drafting_ && earlier->survey.signer == drafting_->survey.signer &&
@@ -178,8 +184,32 @@ Result<RecoveryDraft> RecoveryClient::build_draft() const {
   return draft;
 }
 
+void RecoveryClient::release_withheld_request(bool is_start_adopted) {
+  const std::map<NodeId, uint64_t>& numbers = application_->generation_numbers.value();
+  const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+  std::vector<uint32_t> holder_indexes;
+  for (const NodeId holder : numbers | std::views::keys) {
+    if (chain->is_member(holder)) holder_indexes.push_back(holder.index);
+  }
+  const bool have_all_answered = std::ranges::all_of(holders_, [&](NodeId holder) { return numbers.contains(holder); });
+  const bool has_waited = runtime_.scheduler.get_time() >= application_->start_time + answer_timeout;
+  if (is_start_adopted || (application_->refusing_holders.empty() && (have_all_answered || has_waited) &&
+                           has_release_quorum(chain->membership, holder_indexes))) {
+    broadcast_request(std::exchange(application_->withheld_request, std::nullopt).value());
+  }
+}
+
+Status RecoveryClient::make_refusal_error() const {
+  const HaltRecovery& recovery = application_->signed_recovery.recovery;
+  return make_error("recovery_outdated",
+                    "{} refuses the recovery with the lock at height {}: its chain has resumed since the draft, or the "
+                    "draft is of another copy of the cluster. If this chain still needs a recovery, draft again",
+                    format_node_id(*application_->refusing_holders.begin()), recovery.locked_block.key.height);
+}
+
 std::optional<Status> RecoveryClient::advance_declaration() {
-  auto& [signed_recovery, on_done, generation_numbers, start_time, answers] = *application_;
+  auto& [signed_recovery, on_done, generation_numbers, start_time, answers, withheld_request, refusing_holders] =
+      *application_;
   const TimePoint now = runtime_.scheduler.get_time();
   const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
   const Membership& membership = chain->membership;
@@ -192,9 +222,15 @@ std::optional<Status> RecoveryClient::advance_declaration() {
     highest_number = std::max(highest_number, announced_number);
   }
   const bool has_waited = now >= start_time + answer_timeout;
+  if (holder_indexes.empty() && !refusing_holders.empty() &&
+      (has_waited || refusing_holders.size() == count_members(membership.producers))) {
+    return make_refusal_error();
+  }
+  if (withheld_request) release_withheld_request(!holder_indexes.empty());
   if (holder_indexes.size() == count_members(membership.producers) ||
       (has_waited && has_release_quorum(membership, holder_indexes))) {
     generation_numbers.reset();
+    refusing_holders.clear();
     broadcast_request(signed_recovery);
     return std::nullopt;
   }
@@ -228,7 +264,8 @@ std::optional<Status> RecoveryClient::find_application_result() const {
     return make_error("recovery_outdated", "the recovery is for epoch {}, but the chain has reached epoch {}", epoch,
                       chain->membership.epoch);
   }
-  if (answers.size() < count_members(chain->membership.producers) && now < request_time_ + answer_timeout) {
+  const size_t answer_count = answers.size() + application_->refusing_holders.size();
+  if (answer_count < count_members(chain->membership.producers) && now < request_time_ + answer_timeout) {
     return std::nullopt;
   }
   if (is_confirmed) return Status();
@@ -237,6 +274,7 @@ std::optional<Status> RecoveryClient::find_application_result() const {
     return make_error("recovery_outdated", "the recovery has view_floor {}, but {} has adopted one with {}", view_floor,
                       format_node_id(holder), announced_floor);
   }
+  if (!application_->refusing_holders.empty()) return make_refusal_error();
   if (now < deadline_) return std::nullopt;
   return make_error("cluster_unreachable", "no holder confirmed the recovery of epoch {}; {} are connected", epoch,
                     holders_.size());

@@ -34,6 +34,8 @@ class RecoveryClient final : public TransportHandler {
   void start_draft(DraftRequest request, std::function<void(Result<RecoveryDraft>)> on_done);
   /// Succeeds once a holder has confirmed the recovery, and the others have answered or had time to. It withholds the
   /// recovery until a release quorum has synced the draft's generation, because validators then vote for any leader.
+  /// No holder gets the signed start before a release quorum has compared it with its chain. Fails with
+  /// "recovery_outdated" if a holder refuses what none has adopted.
   void start_application(const RecoveryDraft& draft, Duration timeout, std::function<void(Status)> on_done);
 
   void on_connected(NodeId peer) override;
@@ -61,6 +63,9 @@ class RecoveryClient final : public TransportHandler {
     TimePoint start_time;
     /// The view floor that each holder has announced.
     std::map<NodeId, View> answers;
+    /// Set while the holders get only the start without its signatures.
+    std::optional<GenerationRequest> withheld_request;
+    std::set<NodeId> refusing_holders;
   };
 
   void connect_holders(const ChainContext& chain) const;
@@ -71,6 +76,9 @@ class RecoveryClient final : public TransportHandler {
   /// Returns those of the latest survey, without the excluded validators.
   std::vector<SignedReport> list_reports() const;
   Result<RecoveryDraft> build_draft() const;
+  /// Sends the withheld request once the holders have answered without a refusal, or if one has the start already.
+  void release_withheld_request(bool is_start_adopted);
+  Status make_refusal_error() const;
   /// Sends the recovery once enough holders have synced its generation. Returns nothing, or an error.
   std::optional<Status> advance_declaration();
   std::optional<Status> find_application_result() const;

@@ -105,6 +105,10 @@ class ErasedSignerTest : public testing::Test {
     ASSERT_GT(cluster.get_finalized_height(), released_height);
     EXPECT_EQ(leader->get_number("finalized_height"), released_height);
     EXPECT_FALSE(submission->record);
+    for (const ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role != NodeRole::validator) continue;
+      EXPECT_LE(member.get_number("finalized_height"), released_height);
+    }
 
     cluster.get_network().set_delay_rule(nullptr);
     for (ClusterMember* signer : signers) signer->start_if_stopped();

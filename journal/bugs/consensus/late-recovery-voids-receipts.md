@@ -1,0 +1,21 @@
+# A late recovery, or a rehearsal's, started a generation on a healthy chain
+
+**Found by** two model testers, of recorded histories and of earlier leads, in 0.3.0.
+
+**How it showed.** A halt ended by itself between the draft and `recovery apply`, or a drill's file was applied to the live chain. The command succeeded. Clients then took every block since the draft for lost, and
+the wallets of those blocks were retired.
+
+**Cause.** The start fixes its lock and its retired range at the draft. A holder adopted any signed start with a higher number. A recovery's lock was not compared with the chain either, so one from a copy aborted every node.
+
+**Fix.** A holder answers a client with `RecoveryRefusal` if the chain was halted at the draft and has finalized a block above the kept tip, or if the start's lock or kept tip conflicts with a final header.
+One that has caught up adopts no start whose kept tip it lacks. Every node ignores a recovery whose lock conflicts with its final headers.
+
+A start that one holder has adopted must reach all, so holders still take it from their peers without these checks. One lagging holder would thus spread what the others refuse. So `apply` first sends the start without its signatures,
+and sends those only once a release quorum has answered and no holder has refused.
+
+**Tests.** `LateRecoveryTest`, the last two cases of `ForeignChainTest`, and `test_rehearsal.py`.
+
+**Cost.** `apply` takes one more round trip. There is one new message, to clients only; an earlier command cannot decode it, and fails with `cluster_unreachable`. One holder can make `apply` fail, as it can `draft`, and the error names it.
+A draft on a running chain must be repeated if a leader change drops its kept tip.
+
+**Not done.** Naming the holders' processes in the start needs a new format. `apply` cannot survey again instead, because it has no key. So a client that skips the first step can still give the signed start to a holder that lags, which passes it on.

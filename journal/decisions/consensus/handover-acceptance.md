@@ -1,0 +1,30 @@
+# Which hand-overs a node accepts
+
+## Problem
+
+A valid certificate does not show that a hand-over is on the current chain: [a copy of the cluster](../../bugs/consensus/rehearsal-handover-aborts-holders.md) has the same keys, and higher views.
+[Ranks](lost-handovers.md) order a lost chain below the current one, but a copy above it.
+
+## Rule
+
+A hand-over that conflicts by hash with the final headers is rejected. Any other is a candidate in memory until the node's own chain has its block, or f + 1 holders have sent it. `spec/adoption.pml` checks that, and that each part is needed.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| How does a holder report a hash? | By its batch, which every peer of a later epoch sends anyway | A hash in `EpochStatus` would change the link that all releases share |
+| Who counts, if all holders were replaced? | f + 1 holders of any epoch that the candidate leads to, by the key of their bootstrap handshake | Counting addresses lets one holder count twice. A read quorum may need the lagging holder itself. |
+| How does one survivor's epoch reach a draft? | A node that has not been ready takes any hand-over once a survey has reached it | Reporting candidates changes the signed reports, and so the recovery file |
+| Validators | They trust the peers that they dial, and nobody else | f + 1 holders would have to serve each of thousands. Taking it from any peer fails in the model: a relay takes a subscriber's hand-over above its height, and all validators follow. |
+
+## What failed
+
+The first version counted only final headers as the node's own evidence. `RemovedMembersDeliverTheHandoverThatOnlyTheyHave` then halted: the remaining holders had the last block, but no certificate, and one holder had the hand-over.
+Cached headers did not help, because a restarted holder has not computed that header. So a block on the holder's executed chain counts, by its ordering id.
+
+The transport's two new operations are in `BootstrapLink`, since only a transport that dials endpoints has them.
+
+## What remains
+
+The rank check and its refutation stay, because validators still take hand-overs from one upstream and need a way back. So does the replicas' wait for a survey that names their chain.
+The model finds the three limits that follow from the table: a validator's upstream, a survey of restarted nodes, and f + 1 holders of another chain. Any holder's key can sign a survey.
+No node moves a conflicting chain aside by itself, except a replica or a validator that has signed nothing.

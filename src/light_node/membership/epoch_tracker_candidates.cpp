@@ -1,0 +1,112 @@
+// The part of EpochTracker that decides which of its peers' hand-overs a node stores.
+
+#include "membership/epoch_tracker.hpp"
+#include "membership/handover_conflict.hpp"
+
+namespace proofledger {
+
+// After a restore, one node may have the only copy of a later epoch, and the draft must learn of it. If a holder has
+// led the draft to that epoch already, the survey may have a key that only the candidate authorizes.
+void EpochTracker::handle_survey(const SignedSurvey& signed_survey) {
+  if (is_surveyed_ || !dependencies_.is_chain_running || dependencies_.is_chain_running()) return;
+  const auto is_authorized_by = [&](const ChainContext& chain) {
+    return signed_survey.survey.epoch == chain.membership.epoch && verify_survey(chain, signed_survey);
+  };
+  is_surveyed_ = is_authorized_by(*chain_) ||
+                 std::ranges::any_of(candidates_.get_candidates(),
+                                     [&](const auto& candidate) { return is_authorized_by(*candidate.chain); });
+  update_candidates();
+  append_next_batch();
+}
+
+bool EpochTracker::accept_unrefuted_handover(const std::set<NodeId>& senders, const Handover& handover) {
+  if (!dependencies_.find_highest_certificate) return true;
+  const std::optional<QuorumCertificate> certificate = dependencies_.find_highest_certificate();
+  const Status status = certificate ? check_handover_conflict(certificate->vote, handover) : Status();
+  if (status) return true;
+  for (const NodeId sender : senders) {
+    reject_batch(sender, status.error());
+    if (const auto entry = peers_.find(sender); entry != peers_.end() && dependencies_.role == NodeRole::producer) {
+      entry->second.refutation = encode_shared(MembershipMessage(HandoverRefutation{*certificate}));
+    }
+  }
+  return false;
+}
+
+Result<size_t> EpochTracker::count_own_handovers(std::span<const Handover> handovers) const {
+  if (dependencies_.headers == nullptr) return 0;
+  Result<size_t> count = count_final_handovers(*dependencies_.headers, handovers);
+  if (count != 0U || !dependencies_.is_on_chain) return count;
+  const BlockHeader& header = handovers.front().finality.headers.front();
+  return dependencies_.is_on_chain({header.height, header.ordering_id}) ? 1 : 0;
+}
+
+bool EpochTracker::is_source_trusted(const std::set<NodeId>& senders) const {
+  return (is_surveyed_ && !dependencies_.is_chain_running()) ||
+         (dependencies_.is_trusted_peer && std::ranges::any_of(senders, dependencies_.is_trusted_peer));
+}
+
+bool EpochTracker::is_batch_accepted(const Batch& batch) const {
+  const Result<size_t> own_count = count_own_handovers(batch.handovers);
+  return own_count && (*own_count == batch.handovers.size() || is_source_trusted({batch.sender.value()}));
+}
+
+void EpochTracker::add_candidate(NodeId sender, std::vector<Handover> handovers) {
+  if (HandoverCandidates::Candidate* candidate = candidates_.find_candidate(handovers)) {
+    candidate->sender_time = dependencies_.runtime.scheduler.get_time();
+    if (peers_.contains(sender)) candidate->senders.insert(sender);
+    return update_candidates();
+  }
+  is_appending_ = true;
+  run_job(
+      append_queue_,
+      [chain = dependencies_.store.get_chain(), handovers = std::move(handovers)] {
+        return HandoverCandidates::verify_candidate(chain, handovers);
+      },
+      [this, sender](Result<HandoverCandidates::Candidate> candidate) {
+        is_appending_ = false;
+        if (candidate) {
+          candidate->sender_time = dependencies_.runtime.scheduler.get_time();
+          if (peers_.contains(sender)) candidate->senders.insert(sender);
+          candidates_.add_candidate(std::move(*candidate));
+          update_candidates();
+        } else {
+          reject_batch(sender, candidate.error());
+        }
+        append_next_batch();
+      });
+}
+
+void EpochTracker::update_candidates() {
+  if (is_appending_) return;
+  std::erase_if(candidates_.get_candidates(), [this](const auto& candidate) { return !update_candidate(candidate); });
+}
+
+bool EpochTracker::update_candidate(const HandoverCandidates::Candidate& candidate) {
+  const std::vector<Handover>& handovers = candidate.handovers;
+  if (!accept_unrefuted_handover(candidate.senders, handovers.front())) return false;
+  const size_t reported_count =
+      is_source_trusted(candidate.senders) ? handovers.size() : candidates_.count_reported_handovers(candidate);
+  const Result<size_t> own_count = count_own_handovers(handovers);
+  if (!own_count) {
+    for (const NodeId sender : candidate.senders) reject_batch(sender, own_count.error());
+    if (reported_count != 0 && dependencies_.on_handover_refuted) {
+      dependencies_.on_handover_refuted(handovers.front().finality);
+    }
+    return false;
+  }
+  if (const size_t count = std::max(*own_count, reported_count); count != 0) {
+    const auto prefix = std::span(handovers).first(count);
+    batches_.push_front({.handovers = {prefix.begin(), prefix.end()}});
+    return false;
+  }
+  // The holders that can report it may all have joined after this node's epoch.
+  for (const ProducerMember& holder : candidate.chain->membership.producers) {
+    if (bootstrap_link_ != nullptr && !holder.is_vacant()) {
+      bootstrap_link_->add_bootstrap_address(holder.address);
+    }
+  }
+  return true;
+}
+
+}  // namespace proofledger

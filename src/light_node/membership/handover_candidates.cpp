@@ -1,0 +1,102 @@
+#include "membership/handover_candidates.hpp"
+
+#include <algorithm>
+
+namespace proofledger {
+namespace {
+
+/// Covers a bootstrap attempt at each of many endpoints.
+constexpr Duration retention_duration = 60s;
+/// Each one is another chain with valid certificates.
+constexpr size_t candidate_count_max = 4;
+
+Hash hash_last_header(const Handover& handover) {
+  return hash_header(handover.finality.headers.front());
+}
+
+bool has_prefix(std::span<const Handover> handovers, std::span<const Handover> prefix) {
+  return prefix.size() <= handovers.size() &&
+         std::ranges::equal(handovers.first(prefix.size()), prefix, {}, hash_last_header, hash_last_header);
+}
+
+std::vector<PublicKey> list_holder_keys(const ChainContext& chain) {
+  std::vector<PublicKey> keys;
+  for (const ProducerMember& holder : chain.membership.producers) {
+    if (!holder.is_vacant()) keys.push_back(holder.identity_key);
+  }
+  return keys;
+}
+
+}  // namespace
+
+Result<HandoverCandidates::Candidate> HandoverCandidates::verify_candidate(std::shared_ptr<const ChainContext> chain,
+                                                                           std::vector<Handover> handovers) {
+  Candidate candidate{.holder_keys = {list_holder_keys(*chain)}, .chain = std::move(chain)};
+  for (const Handover& handover : handovers) {
+    auto next_chain = verify_handover(*candidate.chain, handover);
+    PROOFLEDGER_RETURN_IF_ERROR(next_chain);
+    candidate.chain = std::move(*next_chain);
+    candidate.holder_keys.push_back(list_holder_keys(*candidate.chain));
+  }
+  candidate.handovers = std::move(handovers);
+  return candidate;
+}
+
+void HandoverCandidates::add_report(NodeId peer, const PublicKey& key, std::span<const Handover> handovers) {
+  Report& report = reports_[key] = {.peer = peer};
+  for (const Handover& handover : handovers) report.header_hashes.insert(hash_last_header(handover));
+}
+
+size_t HandoverCandidates::count_reported_handovers(const Candidate& candidate) const {
+  for (size_t count = candidate.handovers.size(); count != 0; --count) {
+    const Hash header_hash = hash_last_header(candidate.handovers[count - 1]);
+    std::set<PublicKey> reporters;
+    for (const auto& [key, report] : reports_) {
+      if (report.header_hashes.contains(header_hash)) reporters.insert(key);
+    }
+    const auto has_honest_reporter = [&](const std::vector<PublicKey>& keys) {
+      const auto reporter_count = std::ranges::count_if(keys, [&](const auto& key) { return reporters.contains(key); });
+      return std::cmp_greater_equal(3 * reporter_count, keys.size());
+    };
+    if (std::ranges::any_of(candidate.holder_keys, has_honest_reporter)) return count;
+  }
+  return 0;
+}
+
+HandoverCandidates::Candidate* HandoverCandidates::find_candidate(std::span<const Handover> handovers) {
+  const auto entry = std::ranges::find_if(
+      candidates_, [&](const Candidate& candidate) { return has_prefix(candidate.handovers, handovers); });
+  return entry == candidates_.end() ? nullptr : &*entry;
+}
+
+void HandoverCandidates::add_candidate(Candidate candidate) {
+  std::erase_if(candidates_, [&](const Candidate& prefix) {
+    if (!has_prefix(candidate.handovers, prefix.handovers)) return false;
+    candidate.senders.insert(prefix.senders.begin(), prefix.senders.end());
+    return true;
+  });
+  if (candidates_.size() == candidate_count_max) candidates_.erase(candidates_.begin());
+  candidates_.push_back(std::move(candidate));
+}
+
+void HandoverCandidates::remove_peer(NodeId peer, TimePoint now) {
+  for (auto& [key, report] : reports_) {
+    if (report.peer != peer) continue;
+    report.peer.reset();
+    report.close_time = now;
+  }
+  for (Candidate& candidate : candidates_) {
+    if (candidate.senders.erase(peer) != 0) candidate.sender_time = now;
+  }
+}
+
+void HandoverCandidates::remove_expired(TimePoint now) {
+  std::erase_if(reports_, [&](const auto& entry) {
+    return !entry.second.peer && now >= entry.second.close_time + retention_duration;
+  });
+  std::erase_if(candidates_, [&](const Candidate& candidate) {
+    return candidate.senders.empty() && now >= candidate.sender_time + retention_duration;
+  });
+}
+
+}  // namespace proofledger

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "chain/epoch_source.hpp"
+#include "runtime/runtime.hpp"
+
+namespace proofledger {
+
+/// Verified hand-overs that are not stored yet, and the holders that have sent each. A lost chain and a copy of the
+/// cluster have valid certificates too, so one sender does not show that a hand-over is on the current chain.
+class HandoverCandidates {
+ public:
+  /// Consecutive hand-overs from the node's epoch on.
+  struct Candidate {
+    std::vector<Handover> handovers;
+    /// The holders' identity keys in the node's epoch, and in the one after each hand-over.
+    std::vector<std::vector<PublicKey>> holder_keys;
+    /// The context after the last hand-over.
+    std::shared_ptr<const ChainContext> chain;
+    /// Those whose link is still up.
+    std::set<NodeId> senders;
+    /// When it last had a sender.
+    TimePoint sender_time;
+    /// The ticks of its owner for which it has waited.
+    uint64_t tick_count = 0;
+  };
+
+  /// Returns a candidate without senders, if `handovers` continue `chain`. Blocking.
+  static Result<Candidate> verify_candidate(std::shared_ptr<const ChainContext> chain, std::vector<Handover> handovers);
+
+  /// Notes that the owner of `key` has sent `handovers` on the link `peer`, which replaces its earlier report.
+  void add_report(NodeId peer, const PublicKey& key, std::span<const Handover> handovers);
+  /// Returns the length of the longest prefix that more holders of one epoch have reported than can be faulty.
+  size_t count_reported_handovers(const Candidate& candidate) const;
+
+  /// Returns the candidate that begins with `handovers`, or null.
+  Candidate* find_candidate(std::span<const Handover> handovers);
+  /// Replaces the candidates that `candidate` extends.
+  void add_candidate(Candidate candidate);
+  std::vector<Candidate>& get_candidates() { return candidates_; }
+  const std::vector<Candidate>& get_candidates() const { return candidates_; }
+
+  /// The reports and candidates of `peer` outlive its link for a bounded time, since bootstrap links follow each other.
+  void remove_peer(NodeId peer, TimePoint now);
+  void remove_expired(TimePoint now);
+
+ private:
+  struct Report {
+    std::set<Hash> header_hashes;
+    /// Nothing once the link has closed, at `close_time`.
+    std::optional<NodeId> peer;
+    TimePoint close_time;
+  };
+
+  std::map<PublicKey, Report> reports_;
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace proofledger
