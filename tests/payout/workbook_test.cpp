@@ -154,6 +154,19 @@ TEST_F(WorkbookTest, HiddenRowIsNeitherPaidNorSkipped) {
   EXPECT_THAT(read_parts(make_workbook(rows)), HasSubstr("line 2: the row is hidden"));
 }
 
+TEST_F(WorkbookTest, HeaderMustBeShownUnchanged) {
+  const std::string rows = make_payment(make_number_cell("1"));
+  EXPECT_THAT(read_parts(make_workbook(boost::replace_first_copy(rows, "<row>", R"(<row hidden="1">)"))),
+              HasSubstr("line 1: the row is hidden"));
+  EXPECT_THAT(read_parts(make_workbook(boost::replace_first_copy(rows, "<c ", R"(<c s="1" )"), R"(;;;"note")")),
+              HasSubstr("in cell A1 has a number format"));
+  WorkbookParts parts = make_workbook(rows);
+  boost::replace_first(parts["xl/pay.xml"], "</sheetData>",
+                       "</sheetData><extLst><conditionalFormatting><cfRule><dxf><numFmt/></dxf></cfRule>"
+                       "<sqref>F7 B1</sqref></conditionalFormatting></extLst>");
+  EXPECT_THAT(read_parts(parts), HasSubstr("in cell B1 has a conditional number format"));
+}
+
 TEST_F(WorkbookTest, NumberHasOnlyOneReading) {
   options = {.profile = options.profile, .currency = {{'K', 'W', 'D'}, 3}, .row_count = 1, .total_amount = 1'234'000};
   EXPECT_THAT(read_parts(make_workbook(make_payment(make_number_cell("1.234")))),

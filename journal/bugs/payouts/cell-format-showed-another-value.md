@@ -7,6 +7,7 @@
 **Cause.** The parser looked for known dangers in a format's first section, dropped its locale, and was not applied to text.
 
 **Fix.** A list of what is allowed replaces that; see the [decision](../../decisions/clients/shown-values.md). It also refuses 1234.5 in the format `#,##0`, which shows 1,235.
+The first fix omitted the header, whose formats could swap the names `sender` and `recipient`; `HeaderMustBeShownUnchanged` covers that.
 
 **Test.** `AcceptsOnlyFormatsThatShowTheAmount` and `TextMustBeShownUnchanged` in `workbook_test.cpp`, and `test_workbook_writers.py`.
 

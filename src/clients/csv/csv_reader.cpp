@@ -197,7 +197,13 @@ class TableReader {
           {"csv_invalid",
            "the row is above the header, where it could be a misplaced row or state a unit; delete or move it"});
     }
-    if (kind == CsvRecordKind::header) return handle_header(fields);
+    if (kind == CsvRecordKind::header) {
+      header_line_number_ = line_number;
+      PROOFLEDGER_RETURN_IF_ERROR(handle_header(fields));
+      // Otherwise two columns could show each other's name.
+      if (const Status status = sheet_row == nullptr ? Status() : check_cells(*sheet_row); !status)
+        errors_.add_error(line_number, status.error());
+    }
     if (kind != CsvRecordKind::row) return {};
     if (row_count_++ == format_.row_count_max)
       return make_error(format_.row_limit_error_code, "the file has over {} rows", format_.row_count_max);
@@ -217,6 +223,9 @@ class TableReader {
       // A record without a key of its own may show that of the range's first row.
       if (index == format_.controlled_key_index && range.kind != CellKind::conditional_format)
         row_number = std::min(row_number, find_next_number(skipped_row_numbers_, uint64_t{range.first_row_number} + 1));
+      if (range.kind == CellKind::conditional_format && header_line_number_ >= range.first_row_number &&
+          header_line_number_ <= range.last_row_number)
+        row_number = header_line_number_;
       if (row_number > range.last_row_number) continue;
       return errors_.add_error(row_number, describe_cell(column_index, row_number, "",
                                                          describe_cell_problem(range.kind, /*is_amount=*/false)));
@@ -353,6 +362,7 @@ class TableReader {
   const CsvRecordHandler& on_record_;
   /// Empty until it is found.
   CsvFields header_;
+  uint64_t header_line_number_ = 0;
   bool ignores_unnamed_columns_ = false;
   /// Of the required and the optional columns.
   std::vector<size_t> field_indexes_;
