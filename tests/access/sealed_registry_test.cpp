@@ -33,11 +33,21 @@ TEST(SealedRegistryTest, OnlyALaterVersionWithAllRevocationsSupersedes) {
   TokenRegistry current = backup;
   current.seal->revoked_ids.push_back(TokenId{{7}});
   current = make_next_version(current);
-  const auto is_accepted = [&](const TokenRegistry& next) { return supersedes(*next.seal, *current.seal); };
+  const auto is_accepted = [&](const TokenRegistry& next) { return supersedes(next, current); };
   EXPECT_TRUE(is_accepted(make_next_version(current)));
   EXPECT_FALSE(is_accepted(current));
   EXPECT_FALSE(is_accepted(make_next_version(make_next_version(backup))));
   EXPECT_FALSE(is_accepted(make_next_version(current, other_authority)));
+}
+
+TEST(SealedRegistryTest, ALaterVersionKeepsOrRevokesEachToken) {
+  const TokenRegistry current = make_next_version({{{"a", {}, {.token_id = TokenId{{7}}}}}});
+  TokenRegistry next = make_next_version(current);
+  EXPECT_TRUE(is_later_version(next, current));
+  next.tokens[0].grant.token_id = TokenId{{8}};
+  EXPECT_FALSE(is_later_version(next, current));
+  next.seal->revoked_ids.push_back(TokenId{{7}});
+  EXPECT_TRUE(is_later_version(next, current));
 }
 
 TEST(SealedRegistryTest, RefusesMoreThanAMessageHolds) {

@@ -39,21 +39,22 @@ class SlowLinkHandler(socketserver.BaseRequestHandler):
                     peers[source].sendall(data)
 
 
-class ClientReadTest(ClusterTestCase):
-    def start_slow_proxy(self, address, bytes_per_second=LINK_BYTES_PER_SECOND):
-        server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), SlowLinkHandler)
-        server.target = tuple(address.split(":"))
-        server.bytes_per_second = bytes_per_second
-        threading.Thread(target=server.serve_forever).start()
-        self.addCleanup(server.server_close)
-        self.addCleanup(server.shutdown)
-        return f"127.0.0.1:{server.server_address[1]}"
+def start_slow_proxy(test_case, address, bytes_per_second=LINK_BYTES_PER_SECOND):
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), SlowLinkHandler)
+    server.target = tuple(address.split(":"))
+    server.bytes_per_second = bytes_per_second
+    threading.Thread(target=server.serve_forever).start()
+    test_case.addCleanup(server.server_close)
+    test_case.addCleanup(server.shutdown)
+    return f"127.0.0.1:{server.server_address[1]}"
 
+
+class ClientReadTest(ClusterTestCase):
     def test_statement_arrives_over_a_slow_link(self):
         cluster = self.workspace.start_cluster()
         pay_cents(cluster, 1, 2, 10_000)
         producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
-        endpoints = ",".join(self.start_slow_proxy(producer["address"]) for producer in producers)
+        endpoints = ",".join(start_slow_proxy(self, producer["address"]) for producer in producers)
         statement = cluster.run_command("wallet", "statement", wallet=2, csv=self.get_path("statement.csv"),
                                         endpoints=endpoints)
         self.assertEqual(statement["entry_count"], 10_000)
@@ -62,7 +63,7 @@ class ClientReadTest(ClusterTestCase):
         cluster = self.workspace.start_cluster()
         pay_cents(cluster, 1, 2, 1100)
         producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
-        endpoints = ",".join(self.start_slow_proxy(producer["address"], 40_000) for producer in producers)
+        endpoints = ",".join(start_slow_proxy(self, producer["address"], 40_000) for producer in producers)
         receiver = Receiver()
         self.addCleanup(receiver.stop)
         run_command("webhook", "create-secret", self.get_path("secret"))
@@ -77,7 +78,7 @@ class ClientReadTest(ClusterTestCase):
         producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
 
         def measure_export(bytes_per_second):
-            endpoints = ",".join(self.start_slow_proxy(producer["address"], bytes_per_second) for producer in producers)
+            endpoints = ",".join(start_slow_proxy(self, entry["address"], bytes_per_second) for entry in producers)
             SlowLinkHandler.byte_count = 0
             output = cluster.run_command("export", "balances", endpoints=endpoints)
             return output["balances"], SlowLinkHandler.byte_count

@@ -46,7 +46,7 @@ bool RegistryWatcher::offer_registry(const SignedRegistry& signed_registry) {
   const TokenRegistry* current = find_sealed_registry();
   if (current == nullptr || current->seal->signature == signed_registry.signature) return false;
   auto registry = open_signed_registry(signed_registry, current->seal->authority_key);
-  if (!registry || !supersedes(registry->seal.value(), current->seal.value())) return false;
+  if (!registry || !supersedes(*registry, *current)) return false;
   replace_text_file(options_.stored_path, format_registry_document(*registry), Durability::synced);
   const bool is_file_invalid = policy_->is_outdated();
   use_registry(std::move(*registry));
@@ -63,7 +63,7 @@ RegistryWatcher::FileVersion RegistryWatcher::read_file_version() const {
 TokenRegistry RegistryWatcher::select_registry(TokenRegistry registry) const {
   // A damaged copy is replaced, and the other nodes send the latest version again.
   TokenRegistry stored = load_registry_document(options_.stored_path).value_or(TokenRegistry());
-  if (stored.seal && !(registry.seal && is_later_version(*registry.seal, *stored.seal))) {
+  if (stored.seal && !(registry.seal && is_later_version(registry, stored))) {
     if (!registry.seal || registry.seal->authority_key != stored.seal->authority_key ||
         (registry.seal->sequence >= stored.seal->sequence && registry.seal->signature != stored.seal->signature)) {
       runtime_.logger.error("ignoring {}: it was not changed from the latest version, which is in {}",

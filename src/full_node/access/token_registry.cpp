@@ -167,12 +167,18 @@ Result<TokenRegistry> open_signed_registry(const SignedRegistry& signed_registry
   return parse_registry_document(format_registry_document(*registry));
 }
 
-bool is_later_version(const RegistrySeal& next, const RegistrySeal& current) {
-  return next.sequence > current.sequence && std::ranges::includes(next.revoked_ids, current.revoked_ids);
+bool is_later_version(const TokenRegistry& next_registry, const TokenRegistry& current_registry) {
+  const RegistrySeal& next = next_registry.seal.value();
+  const RegistrySeal& current = current_registry.seal.value();
+  std::set<TokenId> known_ids(next.revoked_ids.begin(), next.revoked_ids.end());
+  for (const TokenRecord& record : next_registry.tokens) known_ids.insert(record.grant.token_id.value());
+  const auto is_known = [&](const TokenRecord& record) { return known_ids.contains(record.grant.token_id.value()); };
+  return next.sequence > current.sequence && std::ranges::includes(next.revoked_ids, current.revoked_ids) &&
+         std::ranges::all_of(current_registry.tokens, is_known);
 }
 
-bool supersedes(const RegistrySeal& next, const RegistrySeal& current) {
-  return next.authority_key == current.authority_key && is_later_version(next, current);
+bool supersedes(const TokenRegistry& next, const TokenRegistry& current) {
+  return next.seal.value().authority_key == current.seal.value().authority_key && is_later_version(next, current);
 }
 
 }  // namespace proofledger

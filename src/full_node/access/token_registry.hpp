@@ -13,7 +13,7 @@ namespace proofledger {
 struct RegistrySeal {
   PublicKey authority_key;
   uint64_t sequence = 0;
-  /// Ascending, and of all earlier versions too.
+  /// Ascending, and of all earlier versions too. Each `token seal` adds a random id, which only its descendants have.
   std::vector<TokenId> revoked_ids;
   Signature signature;
 };
@@ -54,9 +54,10 @@ Status seal_registry(TokenRegistry& registry, const SigningKey& authority);
 SignedRegistry make_signed_registry(const TokenRegistry& registry);
 /// Parses nothing that `authority_key` has not signed.
 Result<TokenRegistry> open_signed_registry(const SignedRegistry& signed_registry, const PublicKey& authority_key);
-/// Returns true if `next` has a higher sequence and every revocation of `current`, whichever key has sealed it.
-bool is_later_version(const RegistrySeal& next, const RegistrySeal& current);
-/// Returns true if `next` has the authority of `current`, a higher sequence, and all of its revocations.
-bool supersedes(const RegistrySeal& next, const RegistrySeal& current);
+/// Returns true if `next` descends from `current`, whichever key has sealed it: it has a higher sequence and all of
+/// its revoked_ids, and keeps or revokes each of its tokens. Both have a seal.
+bool is_later_version(const TokenRegistry& next, const TokenRegistry& current);
+/// Returns true if `next` is a later version of `current`, and has its authority.
+bool supersedes(const TokenRegistry& next, const TokenRegistry& current);
 
 }  // namespace proofledger

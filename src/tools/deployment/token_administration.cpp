@@ -66,6 +66,9 @@ Result<RegistrySeal> seal_registry_file(const std::filesystem::path& registry_fi
   }
   const Result<KeySeed> seed = read_key_file(key_file);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
+  // No seal lists the revocations before it, so nodes must refuse a registry that is restored and sealed again.
+  RegistrySeal& seal = registry->seal ? *registry->seal : registry->seal.emplace();
+  get_native_random_source().fill_bytes(seal.revoked_ids.emplace_back().bytes);
   PROOFLEDGER_RETURN_IF_ERROR(seal_registry(*registry, SigningKey(*seed)));
   publish_text_file(registry_file, format_registry_document(*registry));
   return registry->seal.value();
