@@ -39,6 +39,23 @@ TEST(ClientRefusals, RejectsAfterTwoProducersRefuse) {
   for (const ProducerBehavior& behavior : client.behaviors) EXPECT_LE(behavior.received.size(), 1);
 }
 
+TEST(ClientRefusals, ReportsAnUnknownOutcomeIfTheTokenEndsAfterAnAttempt) {
+  SimulatedClient client;
+  for (ProducerBehavior& behavior : client.behaviors) behavior.drops_transactions = true;
+  ASSERT_TRUE(client.submit_transactions(std::array{client.make_transfer({})}));
+  ASSERT_TRUE(client.simulator.run_until([&] { return count_received(client) == 1; }, 1s));
+  for (uint32_t index = 0; index < SimulatedClient::producer_count; ++index) {
+    client.behaviors[index].find_refusal = make_constant_refusal(RefusalReason::unauthenticated);
+    client.get_producer_host(index).crash();
+    client.get_producer_host(index).restart();
+  }
+  ASSERT_TRUE(client.wait_for_results(30s));
+  EXPECT_EQ(client.results.at(0).status, SubmissionStatus::timed_out);
+  EXPECT_THAT(describe_missing_receipt(client.results.at(0)).message,
+              testing::AllOf(testing::HasSubstr("unauthenticated"), testing::HasSubstr("may still execute")));
+  EXPECT_EQ(client.submit_and_wait(client.make_transfer({.nonce = 1})).status, SubmissionStatus::rejected);
+}
+
 TEST(ClientRefusals, DoesNotLetOneProducerConfirmItsOwnRefusal) {
   SimulatedClient client({.submission_timeout = 5s});
   client.behaviors[0].find_refusal = make_constant_refusal(RefusalReason::expired);

@@ -172,7 +172,10 @@ void SubmissionTracker::finish_if_confirmed(SubmissionEntry& entry, SubmissionSt
   std::optional<uint32_t>& first_producer =
       status == SubmissionStatus::rejected ? entry.rejecting_producer : entry.untrusted_receipt_producer;
   if (first_producer || dependencies_.pool.get_indexes().size() == 1) {
-    finish_entry(entry, status);
+    // A refusal of the token says nothing about an attempt that a producer accepted while the token was valid.
+    const bool may_execute = status == SubmissionStatus::rejected && entry.has_abandoned_attempt &&
+                             entry.refusal == RefusalReason::unauthenticated;
+    finish_entry(entry, may_execute ? SubmissionStatus::timed_out : status);
   } else {
     // No later attempt goes to this producer, so the next such claim is an independent one.
     first_producer = entry.producer_index;
