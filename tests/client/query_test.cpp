@@ -119,6 +119,51 @@ TEST(ClientQueries, WaitsForTheDebtOfItsOwnHeadersQuery) {
   EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "ok");
 }
 
+TEST(ClientQueries, WaitsForTheDebtOfItsOwnPagesAndNegativeAnswers) {
+  const std::vector<std::pair<Query, Answer>> exchanges{
+      {OutcomesQuery{.entry_count_max = page_entry_count_max / 10, .includes_receipts = true}, OutcomesAnswer()},
+      {StatementQuery{.entry_count_max = page_entry_count_max}, StatementAnswer{.first_height = 1}},
+      {BulkLookupQuery{std::vector<TransactionKey>(100)}, BulkLookupAnswer()}};
+  for (const auto& [query, answer] : exchanges) {
+    SimulatedClient client({.producer_indexes = {0}});
+    // The debt outlasts the submission_timeout of 60 s.
+    const TimePoint debt_end_time = client.simulator.get_time() + 90s;
+    client.behaviors[0].find_answer = [&](const Query& received) -> std::optional<Answer> {
+      if (received.index() == query.index()) return answer;
+      if (std::holds_alternative<StatusQuery>(received) || client.simulator.get_time() >= debt_end_time) return {};
+      return QueryError{"quota_exceeded", "in debt", true};
+    };
+    ASSERT_EQ(get_error_code(client.run_query(query)), "ok");
+    EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "ok") << "query type " << query.index();
+  }
+}
+
+TEST(ClientQueries, ConfirmsAStatementWhoseTimeBoundsDifferAndKeepsAllOfThem) {
+  SimulatedClient client({.producer_indexes = {0, 1}});
+  std::array<StatementAnswer, 2> pages;
+  for (uint32_t index = 0; index < pages.size(); ++index) {
+    pages[index] = {.first_height = 1, .last_height = 9, .entries = {3, {.entry = {.ledger_time_ms = 500}}}};
+    client.behaviors[index].find_answer = [&page = pages[index]](const Query& query) {
+      return std::holds_alternative<StatementQuery>(query) ? std::optional<Answer>(page) : std::nullopt;
+    };
+  }
+  pages[0].entries[0].entry.time_range = {100, 600};
+  pages[1].entries[0].entry.time_range = {101, 601};
+  pages[1].entries[1].entry.time_range = {200, 700};
+  pages[0].covering_range = {1, 12};
+  for (size_t repetition = 0; repetition < repetition_count; ++repetition) {
+    const Result<Answer> answer = client.run_query(StatementQuery());
+    ASSERT_EQ(get_error_code(answer), "ok");
+    const auto& page = std::get<StatementAnswer>(*answer);
+    EXPECT_EQ(page.entries.at(0).entry.time_range, TimeRange(100, 601));
+    EXPECT_EQ(page.entries.at(1).entry.time_range, TimeRange(200, 700));
+    EXPECT_EQ(page.entries.at(2).entry.time_range, std::nullopt);
+    EXPECT_EQ(page.covering_range, CoveringRange(1, 12));
+  }
+  ++pages[0].entries[0].entry.ledger_time_ms;
+  EXPECT_EQ(get_error_code(client.run_query(StatementQuery())), "answer_unconfirmed");
+}
+
 TEST(ClientQueries, RejectsAForgedBalance) {
   SimulatedClient client;
   client.behaviors[2].modify_response = make_answer_modifier<AccountProofAnswer>(

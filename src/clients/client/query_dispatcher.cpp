@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/consumed_keys.hpp"
+#include "api/query_cost.hpp"
 #include "base/overloaded.hpp"
 #include "client/payment_lookup.hpp"
 
@@ -48,8 +49,11 @@ Duration compute_debt_duration_max(const Query& query) {
   if (const auto* accounts = std::get_if<AccountsQuery>(&query)) return std::ssize(accounts->account_ids) * 1s;
   if (const auto* lookup = std::get_if<BulkLookupQuery>(&query)) return std::ssize(lookup->keys) * 1s;
   if (const auto* payments = std::get_if<PaymentsQuery>(&query)) return std::ssize(payments->ids) * 1s;
-  if (std::holds_alternative<HeadersQuery>(query)) return 100s;
-  return {};
+  size_t cost = is_one_of<HeadersQuery, HeaderRangeQuery, BlockQuery>(query) ? bulk_read_cost : 0;
+  if (const auto* statement = std::get_if<StatementQuery>(&query)) cost = get_page_cost(statement->entry_count_max);
+  if (const auto* outcomes = std::get_if<OutcomesQuery>(&query))
+    cost = get_page_cost(outcomes->entry_count_max, outcomes->includes_receipts);
+  return static_cast<int64_t>(cost) * 1s;
 }
 
 Status verify_statement(const StatementQuery& query, const StatementAnswer& answer) {
@@ -91,10 +95,34 @@ const StatementAnswer* find_statement(const Result<Answer>& answer) {
   return answer ? std::get_if<StatementAnswer>(&*answer) : nullptr;
 }
 
-/// Omits is_closed, which depends on the producer's final height.
+/// Omits what the chain does not determine: is_closed depends on the producer's final height, and the two kinds of
+/// range on its current reading of the holders' clocks.
 Bytes encode_page_content(StatementAnswer page) {
   page.is_closed = false;
+  page.covering_range.reset();
+  for (StatementEntry& entry : page.entries) entry.entry.time_range.reset();
   return encode(page);
+}
+
+/// Sets each field that encode_page_content() omits to a value that holds if that of either page does.
+void merge_page_estimates(StatementAnswer& page, const StatementAnswer& other) {
+  page.is_closed &= other.is_closed;
+  if (page.covering_range || other.covering_range) {
+    const CoveringRange exact_range{page.first_height, page.last_height};
+    const CoveringRange left = page.covering_range.value_or(exact_range);
+    const CoveringRange right = other.covering_range.value_or(exact_range);
+    page.covering_range = {std::min(left.first_height, right.first_height),
+                           std::max(left.last_height, right.last_height)};
+  }
+  for (size_t index = 0; index < page.entries.size(); ++index) {
+    OutcomeEntry& entry = page.entries[index].entry;
+    const std::optional<TimeRange>& other_range = other.entries[index].entry.time_range;
+    if (!entry.time_range && !other_range) continue;
+    const TimeRange exact_range{entry.ledger_time_ms, entry.ledger_time_ms};
+    const TimeRange left = entry.time_range.value_or(exact_range);
+    const TimeRange right = other_range.value_or(exact_range);
+    entry.time_range = {std::min(left.earliest_ms, right.earliest_ms), std::max(left.latest_ms, right.latest_ms)};
+  }
 }
 
 /// Returns 0 for an answer without an id proof.
@@ -248,6 +276,8 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
   if (entry == queries_.end() || entry->second.asked_producers.erase(producer_index) == 0) return {};
   PendingQuery& pending = entry->second;
   pending.next_attempt_time = scheduler_.get_time() + retry_delay;
+  if (!std::holds_alternative<QueryError>(response.answer))
+    debt_end_time_ = std::max(debt_end_time_, scheduler_.get_time() + compute_debt_duration_max(pending.query));
 
   if (const auto* query_error = std::get_if<QueryError>(&response.answer)) {
     const auto error = make_error(query_error->code, "producer-{}: {}", producer_index, query_error->message);
@@ -283,7 +313,6 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
   } else if (is_negative(response.answer)) {
     handle_negative_answer(entry, producer_index, std::move(response.answer));
   } else {
-    debt_end_time_ = std::max(debt_end_time_, scheduler_.get_time() + compute_debt_duration_max(pending.query));
     finish_query(entry, std::move(response.answer));
   }
   return {};
@@ -304,7 +333,7 @@ void QueryDispatcher::handle_statement(QueryMap::iterator entry, uint32_t produc
     const StatementAnswer* other = find_statement(answer);
     if (other == nullptr) continue;
     if (encode_page_content(*other) == encode_page_content(page)) {
-      page.is_closed &= other->is_closed;
+      merge_page_estimates(page, *other);
       is_confirmed = true;
       break;
     }

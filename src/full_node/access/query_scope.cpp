@@ -1,12 +1,11 @@
 #include "access/query_scope.hpp"
 
+#include "api/query_cost.hpp"
+
 namespace proofledger {
 namespace {
 
-/// For a query that reads up to a whole block, or a thousand headers.
-constexpr size_t bulk_read_cost = 100;
 constexpr Height short_header_range_size = 16;
-constexpr size_t receipt_cost_factor = 10;
 
 // There is no overload for an arbitrary type, so a query that is missing here does not compile.
 
@@ -67,18 +66,13 @@ QueryScope get_scope(const PaymentsQuery& query) {
   return {.account_ids = {query.account_id}, .cost = slot_count};
 }
 
-size_t get_page_cost(uint32_t entry_count_max) {
-  return 1 + (std::min(entry_count_max, page_entry_count_max) * bulk_read_cost / page_entry_count_max);
-}
-
 QueryScope get_scope(const StatementQuery& query) {
   return {.account_ids = {query.account_id}, .cost = get_page_cost(query.entry_count_max)};
 }
 
 QueryScope get_scope(const OutcomesQuery& query) {
   QueryScope scope{.covers_all_accounts = !query.account_id && !query.selects_granted_accounts,
-                   .cost = get_page_cost(query.entry_count_max)};
-  if (query.includes_receipts) scope.cost *= receipt_cost_factor;
+                   .cost = get_page_cost(query.entry_count_max, query.includes_receipts)};
   if (query.account_id) scope.account_ids = {*query.account_id};
   return scope;
 }
