@@ -116,6 +116,18 @@ class OutputFileTest(ClusterTestCase):
             self.cluster.run_command("wallet", "statement", wallet=6, csv=file.name)
             self.assertIn("time,height", file.read())
 
+    def test_statement_that_cannot_be_printed_keeps_its_opening_proof(self):
+        proof_file = self.get_path("opening.proof")
+        self.cluster.run_command("wallet", "statement", wallet=62, save_proof=proof_file)
+        self.cluster.transfer(61, 62, "1.00")
+        arguments = ["wallet", "statement", "--wallet=62", f"--after-proof={proof_file}", f"--save-proof={proof_file}"]
+        with open("/dev/full", "w") as full_device:
+            process = subprocess.run([BIN_DIRECTORY / "proofledger", *arguments, "--cluster", self.cluster.directory],
+                                     stdout=full_device, stderr=subprocess.PIPE, check=False)
+        self.assertIn(b"output_failed", process.stderr)
+        for expected_count in 1, 0:
+            self.assertEqual(self.cluster.run_command(*arguments)["entry_count"], expected_count)
+
     def test_rotation_that_could_not_write_its_key_can_be_repeated(self):
         rotation = ["key", "rotate", "--wallet", 5, "--new-key-file", self.get_path("new.key")]
         self.run_without_disk_space(*rotation)

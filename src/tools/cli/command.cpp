@@ -35,6 +35,8 @@ int print_output(CommandOutput output, bool prints_json) {
     std::cout << (output.text.empty() ? format_members(output.json, "") : output.text);
   }
   if (!std::cout.flush()) return print_error({"output_failed", "cannot write to standard output"}, false);
+  if (const Status status = output.on_printed ? output.on_printed() : Status(); !status)
+    return print_error(status.error(), false);
   return output.is_success ? 0 : 1;
 }
 

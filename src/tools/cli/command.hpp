@@ -23,6 +23,8 @@ struct CommandOutput {
   std::string text;
   /// False for a completed command whose operation or check failed: the output is printed, and the exit code is 1.
   bool is_success = true;
+  /// Optional. Runs once standard output has taken all of the output, to save a position that follows it.
+  std::function<Status()> on_printed;
 };
 
 /// Runs after all options are parsed. An exception is reported like an error.

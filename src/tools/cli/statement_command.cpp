@@ -319,9 +319,9 @@ Result<CommandOutput> run_statement(const StatementOptions& options, bool prints
                                  : options.csv_file.empty() ? print_statement(source, prints_json)
                                                             : write_csv_statement(source, options.csv_file);
   if (output && !options.closing_proof_file.empty()) {
-    PROOFLEDGER_RETURN_IF_ERROR(
-        write_result_file(options.closing_proof_file,
-                          format_balance_proof(*session->state.proof, registry->proof.registry.get_generation())));
+    // The next statement begins after this proof, so it is saved only once the reader has the entries.
+    const std::string proof = format_balance_proof(*session->state.proof, registry->proof.registry.get_generation());
+    output->on_printed = [path = options.closing_proof_file, proof] { return write_result_file(path, proof); };
   }
   return output;
 }
