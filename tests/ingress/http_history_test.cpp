@@ -154,6 +154,19 @@ TEST_F(HttpHistoryTest, KnownBlockOfAnotherChainPreventsAdmission) {
   EXPECT_EQ(lane.size(), 1);
 }
 
+TEST_F(HttpHistoryTest, KnownBlockIsCheckedAfterTheReadBarrier) {
+  for (const char* path : {"/v1/registry", "/v1/outcomes", "/v1/accounts/0/statement", "/v1/transactions/0/9"}) {
+    const Height height = header_store->get_last_header().height + 1;
+    holds_confirmations = true;
+    send({"GET", path, {{"known_block", fmt::format("{}-{}", height, lost_hash_prefix)}}});
+    ASSERT_EQ(held_confirmations.size(), 1) << path;
+    commit_block({});
+    std::exchange(held_confirmations, {}).front()(true);
+    run_for();
+    expect_problem(take_body(409), "chain_mismatch", false);
+  }
+}
+
 TEST_F(HttpHistoryTest, ConflictReportReachesTheHost) {
   commit_transfers(1);
   const FinalityProof finality = header_store->read_finality_proof(1, 1).value();

@@ -103,6 +103,8 @@ std::map<std::string, std::string> get_query(RouteKind kind, const HttpRequest& 
 void start_after_check(const Route& route, const HttpExchangePtr& exchange, const KnownBlock& known_block,
                        const HttpParameters& parameters, const std::string& body) {
   const bool is_submission = route.kind == RouteKind::submission || route.kind == RouteKind::batch;
+  // A read may wait for the current state, and the node may reach the block's height only then.
+  if (!is_submission) exchange->set_known_block(known_block);
   exchange->run_on_worker(
       std::bind_front(check_known_block, std::cref(exchange->get_service().get_header_store()), known_block,
                       is_submission),

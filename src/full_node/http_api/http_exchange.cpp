@@ -3,6 +3,7 @@
 #include "access/http_authentication.hpp"
 #include "base/assert.hpp"
 #include "http_api/http_responses.hpp"
+#include "http_api/known_block.hpp"
 #include "http_api/stale_response.hpp"
 
 namespace proofledger {
@@ -109,7 +110,7 @@ void HttpExchange::send_events(std::function<HttpResponse()> format_part, Callba
   on_sent_ = std::move(on_sent);
   run_on_worker(
       [this, format_part = std::move(format_part)]() -> std::optional<HttpResponse> {
-        HttpResponse part = format_part();
+        HttpResponse part = format_if_known(format_part);
         if (part.content_type != event_stream_type) return part;
         part.on_sent = [weak_self = weak_from_this()] {
           const auto self = weak_self.lock();
@@ -125,6 +126,12 @@ void HttpExchange::send_events(std::function<HttpResponse()> format_part, Callba
       [this](std::optional<HttpResponse> problem) {
         if (problem) finish([response = std::move(*problem)] { return response; });
       });
+}
+
+HttpResponse HttpExchange::format_if_known(const std::function<HttpResponse()>& format_response) const {
+  if (!known_block_) return format_response();
+  auto problem = check_known_block(get_service().get_header_store(), *known_block_, /*is_submission=*/false);
+  return problem ? std::move(*problem) : format_response();
 }
 
 void HttpExchange::send_response(HttpResponse response) {
@@ -145,7 +152,10 @@ void HttpExchange::finish(std::function<HttpResponse()> format_response) {
   if (on_finished_) std::exchange(on_finished_, {})();
   if (session_) get_service().on_disconnected(*session_);
   dependencies_.workers.job_queue.submit(
-      [self, format_response = std::move(format_response)] { self->send_response(format_response()); }, [] {});
+      [self, format_response = std::move(format_response)] {
+        self->send_response(self->format_if_known(format_response));
+      },
+      [] {});
 }
 
 void HttpExchange::finish_with_error(const QueryError& error) {

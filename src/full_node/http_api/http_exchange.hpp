@@ -1,5 +1,6 @@
 #pragma once
 
+#include "http_api/http_parameters.hpp"
 #include "net/http_cancellation.hpp"
 #include "net/memory_quota.hpp"
 #include "sessions/client_service.hpp"
@@ -36,6 +37,9 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
 
   /// Must precede the first query. See StaleReadsRequest.
   void allow_stale_reads() { allows_stale_reads_ = true; }
+
+  /// Replaces the response, or the next events, with a problem if the chain contradicts `block` by then.
+  void set_known_block(KnownBlock block) { known_block_ = std::move(block); }
 
   ClientService& get_service() const { return dependencies_.service; }
   const AccessGrant& get_grant() const { return *dependencies_.grant; }
@@ -94,6 +98,8 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   /// Reserves memory for a response of the session. Returns false if it is not available.
   bool charge_response(size_t encoded_size);
   void finish_with_overflow();
+  /// Blocking. Calls `format_response` unless the chain contradicts known_block_.
+  HttpResponse format_if_known(const std::function<HttpResponse()>& format_response) const;
   /// Thread-safe. Ignores everything after the last part.
   void send_response(HttpResponse response);
   void handle_answer(const QueryResponse& response);
@@ -117,6 +123,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   uint64_t next_timer_id_ = 0;
   bool is_finished_ = false;
   bool allows_stale_reads_ = false;
+  std::optional<KnownBlock> known_block_;
 };
 
 using HttpExchangePtr = std::shared_ptr<HttpExchange>;
