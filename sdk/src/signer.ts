@@ -51,7 +51,7 @@ export function createSigner(seed: Uint8Array): Signer {
   };
 }
 
-/** Reads a key file of the `proofledger` command: 64 hexadecimal digits that only their owner can access. */
+/** Reads a key file of the `proofledger` command: 64 hexadecimal digits that only their owner can access, or root and its group. */
 export async function readKeyFile(path: string): Promise<Signer> {
   return createSigner(await readSeed(path));
 }
@@ -62,11 +62,17 @@ export async function readDevelopmentKey(walletSeedPath: string, account: Accoun
   return createSigner(Buffer.from(hashBytes("development key", input), "hex"));
 }
 
+/** Kubernetes mounts a secret with the owner root and the mode 0440, and gives it the pod's `fsGroup`. */
+export function isKeyFileProtected({ mode, uid }: { mode: number; uid: number }): boolean {
+  return (mode & 0o077) === 0 || (uid === 0 && (mode & 0o777) === 0o440);
+}
+
 async function readSeed(path: string): Promise<Buffer> {
   const file = await open(path);
   try {
-    if (process.platform !== "win32" && ((await file.stat()).mode & 0o077) !== 0) {
-      throw new LedgerError("key_invalid", `key file ${path} is accessible to other users; set its mode to 0600`);
+    if (process.platform !== "win32" && !isKeyFileProtected(await file.stat())) {
+      const message = `key file ${path} is accessible to other users; set its mode to 0600, or to 0440 with the owner root`;
+      throw new LedgerError("key_invalid", message);
     }
     const seed = (await file.readFile("utf8")).trimEnd();
     if (!/^[0-9a-f]{64}$/i.test(seed)) {

@@ -18,6 +18,7 @@ import {
   readKeyFile,
   Verifier,
 } from "../src/index.js";
+import { isKeyFileProtected } from "../src/signer.js";
 import { copyPaymentRequest, createTransfer } from "../src/wallet/requests.js";
 import { createTemporaryDirectory } from "./support/cluster.js";
 import { startMockProducer } from "./support/mock-producer.js";
@@ -209,6 +210,12 @@ test("a key file must be private and well formed", async (context) => {
   await assert.rejects(readKeyFile(path), /64 hexadecimal digits/);
   chmodSync(path, 0o640);
   await assert.rejects(readKeyFile(path), /accessible to other users/);
+});
+
+test("a key file may have the mode 0440 only with the owner root", () => {
+  const modes = [0o600, 0o400, 0o440, 0o640, 0o444];
+  const listAccepted = (uid: number) => modes.filter((mode) => isKeyFileProtected({ mode: 0o100000 | mode, uid }));
+  assert.deepEqual([listAccepted(0), listAccepted(1000)], [modes.slice(0, 3), modes.slice(0, 2)]);
 });
 
 test("a query times out with its last failure if no producer responds", async (context) => {
