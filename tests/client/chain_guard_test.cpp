@@ -84,6 +84,24 @@ TEST_F(ChainGuardTest, OneProducerThatReplaysAnOldStateStopsNothing) {
   EXPECT_EQ(client.behaviors[0].received.size(), 0);
 }
 
+TEST_F(ChainGuardTest, LostHeaderOfALiarOrOfStaleNodesStopsNothing) {
+  const Height height = pay_nonce(5);
+  const FinalityProof lost = client.chain.make_finality_proof(
+      make_test_headers(client.ledger.prove_finality(height - 1).headers.front(), 100, /*branch=*/1));
+  for (const uint32_t index : {0, 1, 2}) {
+    client.behaviors.at(index).find_answer = [lost, index](const Query& query) -> std::optional<Answer> {
+      if (std::holds_alternative<HeaderRangeQuery>(query)) return lost;
+      if (index != 0 && std::holds_alternative<RegistryQuery>(query)) return QueryError{"not_ready", "", true};
+      return std::nullopt;
+    };
+  }
+  restart_producers({0, 1, 2}, [] {});
+  client.simulator.run_for(10s);
+  client.submit_rounds(1);
+  client.expect_all_applied(30s);
+  for (const uint32_t index : {0, 1, 2}) EXPECT_EQ(client.behaviors.at(index).received.size(), 0);
+}
+
 TEST_F(ChainGuardTest, ComparesTheHeadersOfAnOpenConnection) {
   const Height height = pay_nonce(5);
   client.ledger.restore_backup(height - 1);
@@ -144,6 +162,15 @@ TEST_F(ChainCheckTest, PayerStopsWithTheLastCommonHeight) {
   EXPECT_TRUE(pay_key("kept").is_repeat);
   EXPECT_FALSE(pay_key("lost").is_repeat);
   EXPECT_EQ(producer.get_account(1).balance, test_wallet_balance + 10);
+}
+
+TEST_F(ChainCheckTest, ReadsOfTheStateFailOnceAVerifiedBlockIsLost) {
+  const Height lost_height = pay_key("lost").receipt.get_height();
+  restore_backup(lost_height - 1);
+  EXPECT_EQ(get_error_code(client->prove_account(1)), "chain_mismatch");
+  EXPECT_EQ(get_error_code(client->look_up_transaction({0, 0})), "chain_mismatch");
+  EXPECT_EQ(get_error_code(client->prove_payments(0, std::array{PaymentId()})), "chain_mismatch");
+  EXPECT_EQ(get_error_code(client->fetch_statuses(std::array{StatusRequest{{0, 0}}})), "chain_mismatch");
 }
 
 TEST_F(ChainCheckTest, ConfirmsOnlyAReceiptWhoseBlockSurvived) {

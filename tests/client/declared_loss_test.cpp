@@ -1,5 +1,6 @@
 #include "client/simulated_client.hpp"
 #include "ledger/state_hash.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -21,13 +22,14 @@ class DeclaredLossTest : public testing::Test {
     for (size_t index = 0; index < block_count; ++index) ledger.produce_block();
     ledger.is_halted = true;
 
-    const Registry registry{
-        .sequence = 1, .currencies = client->chain.get_context().genesis.currencies, .generations = {{.number = 9}}};
+    const Registry registry{.sequence = 1,
+                            .currencies = client->chain.get_context().genesis.currencies,
+                            .generations = {{.number = 9, .lock_height = lock_height}}};
     BlockHeader header =
         make_test_headers(ledger.prove_finality(ledger.get_finalized_height()).headers.back(), 1).front();
     header.state_root = hash_state_root(1, Hash(), hash_registry(registry));
     Vote vote = client->chain.make_finality_proof({header}).certificate.vote;
-    vote.rank.view = vote.justify_rank.view = 10;
+    vote.rank.view = vote.justify_rank.view = head_view;
     head = {{registry, 1, Hash()}, {{header}, client->chain.make_quorum_certificate(vote)}};
     for (uint32_t index = 0; index < SimulatedClient::producer_count; ++index) {
       client->behaviors.at(index).find_answer = std::bind_front(&DeclaredLossTest::find_honest_answer, this);
@@ -87,6 +89,8 @@ class DeclaredLossTest : public testing::Test {
   }
 
   bool runs_before_loss = false;
+  Height lock_height = 0;
+  View head_view = 10;
   std::optional<SimulatedClient> client;
   Receipt surviving_receipt;
   Receipt lost_receipt;
@@ -107,6 +111,46 @@ TEST_F(DeclaredLossTest, ClientThatRanBeforeTheLossTakesNoLostReceipt) {
 TEST_F(DeclaredLossTest, OnlyProducerCannotLinkALostReceipt) {
   declare_loss({0});
   expect_no_lost_receipt();
+}
+
+TEST_F(DeclaredLossTest, LockDoesNotConfirmALostReceipt) {
+  lock_height = 40;
+  for (const std::vector<uint32_t>& producer_indexes : {std::vector<uint32_t>{}, {0}}) {
+    declare_loss(producer_indexes, 60);
+    ASSERT_LT(lost_receipt.proof.finality.headers.back().height, lock_height);
+    expect_no_lost_receipt();
+  }
+}
+
+TEST_F(DeclaredLossTest, ReceiptAboveTheLockSurvivesWithItsOldCertificate) {
+  lock_height = 1;
+  for (const View view : {1, 10}) {
+    head_view = view;
+    for (const std::vector<uint32_t>& producer_indexes : {std::vector<uint32_t>{}, {0}}) {
+      declare_loss(producer_indexes);
+      ASSERT_GT(surviving_receipt.proof.finality.headers.front().height, lock_height);
+      expect_surviving_receipt();
+    }
+  }
+}
+
+TEST_F(DeclaredLossTest, OnlyProducerNeedsNoLinkFarBelowTheLock) {
+  lock_height = header_range_size_max + 40;
+  declare_loss({0}, lock_height);
+  client->behaviors[0].find_answer = [this](const Query& query) {
+    EXPECT_FALSE(std::holds_alternative<HeaderRangeQuery>(query));
+    return find_honest_answer(query);
+  };
+  expect_surviving_receipt();
+}
+
+TEST_F(DeclaredLossTest, NewClientTakesNoLostReceiptBeforeTheDeclaration) {
+  declare_loss();
+  head = client->ledger.prove_registry();
+  replay_lost_receipt();
+  const std::string code = get_error_code(client->run_query(LookupQuery{{0, 1}}, 0));
+  expect_known_failure("the C++ client compares no header hashes until a generation declares the loss",
+                       [&] { EXPECT_NE(code, "ok"); });
 }
 
 TEST_F(DeclaredLossTest, SecondProducerConfirmsASurvivingReceiptWithoutALink) {

@@ -4,13 +4,13 @@
 namespace proofledger {
 namespace {
 
-/// The head is at height 3. Its generation has the lock 1, and voids every certificate of the test chain.
+/// The head is at height 3. Its generation has the lock 1, and every certificate of the test chain precedes it.
 class HeadVerifierTest : public testing::Test {
  protected:
-  HeadAnswer make_head(bool keeps_certificates = false) {
+  HeadAnswer make_head() {
     const Registry registry{.sequence = 1,
                             .currencies = chain.get_context().genesis.currencies,
-                            .generations = {{.number = 9, .lock_height = 1, .keeps_certificates = keeps_certificates}}};
+                            .generations = {{.number = 9, .lock_height = 1}}};
     BlockHeader header = headers[2];
     header.state_root = hash_state_root(1, Hash(), hash_registry(registry));
     return certify_registry(chain, challenge, {{registry, 1, Hash()}, chain.make_finality_proof({header})});
@@ -59,18 +59,19 @@ TEST_F(HeadVerifierTest, RejectsEveryPartOfAReplay) {
   EXPECT_EQ(get_error_code(verifier.verify_head(challenge, answer)), "ok");
 }
 
-TEST_F(HeadVerifierTest, RejectsTheBlocksThatItsGenerationHasLost) {
+TEST_F(HeadVerifierTest, OnlyHeaderHashesDecideAboutEarlierCertificates) {
   ASSERT_TRUE(verifier.verify_head(challenge, make_head()));
-  EXPECT_EQ(verify_height(1), "ok");
-  EXPECT_EQ(verify_height(2), "block_lost");
+  for (const Height height : {1, 2, 4}) EXPECT_EQ(verify_height(height), "answer_unconfirmed");
+  EXPECT_EQ(verify_height(3), "block_lost");
+  verifier.confirm_headers(1, std::array{make_test_hash(7), hash_header(headers[1])});
+  EXPECT_EQ(verify_height(1), "block_lost");
+  EXPECT_EQ(verify_height(2), "ok");
 }
 
-TEST_F(HeadVerifierTest, AcceptsKeptCertificatesOnlyBelowTheHead) {
-  ASSERT_TRUE(verifier.verify_head(challenge, make_head(/*keeps_certificates=*/true)));
-  EXPECT_EQ(verify_height(2), "answer_unconfirmed");
-  verifier.confirm_headers(std::array{hash_header(headers[1])});
-  EXPECT_EQ(verify_height(2), "ok");
-  EXPECT_EQ(verify_height(4), "block_lost");
+TEST_F(HeadVerifierTest, HeadWhoseCertificatePrecedesItsGenerationIsCurrent) {
+  const HeadAnswer head = make_head();
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(get_error_code(verifier.verify_head(challenge, head)), "ok");
+  EXPECT_EQ(get_error_code(verifier.verify_registry(head.registry)), "ok");
 }
 
 TEST(ClientHead, OneProducerCannotReplayAnOldHeadToANewClient) {

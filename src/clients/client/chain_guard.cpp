@@ -29,11 +29,12 @@ Status ChainGuard::handle_answer(uint32_t producer_index, const Answer& answer) 
   if (entry == checks_.end()) return {};
   Check& check = entry->second;
   check.next_request_time = scheduler_.get_time() + pool_.get_poll_interval();
+  const bool had_other_header = std::exchange(check.has_other_header, false);
   if (const auto* error = std::get_if<QueryError>(&answer)) {
     if (error->code == "not_found") {
       // Unlike a header query, it is answered only from a state that other holders confirm to be current.
       send_request(producer_index, RegistryQuery());
-    } else if (!error->is_retryable || error->code == "pruned" || error->code == "unavailable") {
+    } else if (!had_other_header && (!error->is_retryable || error->code == "pruned" || error->code == "unavailable")) {
       // This producer cannot be checked. The others are, and every header that it sends is compared.
       confirm_connection(producer_index);
     }
@@ -46,8 +47,14 @@ Status ChainGuard::handle_answer(uint32_t producer_index, const Answer& answer) 
     if (status.error().code != "epoch_unknown") record_missing_header(check);
     return status;
   }
-  if (!seen_chain_.is_consistent(*proof)) {
-    declare_mismatch();
+  const bool is_consistent = seen_chain_.is_consistent(*proof);
+  if (!is_consistent && registry == nullptr) {
+    // A node that has missed a restore still serves the lost headers, but no registry.
+    check.has_other_header = true;
+    send_request(producer_index, RegistryQuery());
+  } else if (!is_consistent || (had_other_header && registry != nullptr)) {
+    // One of two producers cannot be outvoted.
+    pool_.get_indexes().size() <= 2 ? declare_mismatch() : record_missing_header(check);
   } else if (proof->headers.back().height < check.height) {
     record_missing_header(check);
   } else if (proof->headers.front().height <= check.height) {
@@ -68,7 +75,7 @@ void ChainGuard::confirm_connection(uint32_t producer_index) {
   pool_.confirm_connection(producer_index);
 }
 
-// No certificate shows that a chain ends, so one producer's claim does not suffice.
+// No certificate shows that a chain ends, and a lost header keeps its own, so one producer's claim does not suffice.
 void ChainGuard::record_missing_header(Check& check) {
   check.lacks_header = true;
   const auto claim_count = std::ranges::count_if(checks_, [](const auto& entry) { return entry.second.lacks_header; });

@@ -28,8 +28,11 @@ class ChainGuard {
   struct Check {
     Height height = 0;
     TimePoint next_request_time;
-    /// The producer's current state is below `height`, or has a certificate of other epochs than the client's.
+    /// The producer's current state is below `height`, has another header there, or has a certificate of other epochs
+    /// than the client's.
     bool lacks_header = false;
+    /// Its last answer had another header. That counts if the next one is a current state.
+    bool has_other_header = false;
   };
 
   void send_request(uint32_t producer_index, const Query& query);

@@ -122,9 +122,12 @@ struct Client::State {
 
   /// A caller that names the producer asks for that producer's state.
   template <typename Value>
-  Result<Value> run_current_query(Query query, std::optional<uint32_t> producer_index) {
+  Result<Value> run_current_query(Client& client, Query query, std::optional<uint32_t> producer_index) {
     if (!producer_index) PROOFLEDGER_RETURN_IF_ERROR(fetch_head());
-    return run_query<Value>(std::move(query), producer_index);
+    Result<Value> answer = run_query<Value>(std::move(query), producer_index);
+    // After a mismatch, the answer may be older than one that the client has returned.
+    PROOFLEDGER_RETURN_IF_ERROR(client.check_chain());
+    return answer;
   }
 };
 
@@ -239,7 +242,7 @@ Result<std::vector<SubmissionResult>> Client::submit_and_wait(std::span<const Tr
 }
 
 Result<LookupAnswer> Client::look_up_transaction(const TransactionKey& key, std::optional<uint32_t> producer_index) {
-  return state_->run_current_query<LookupAnswer>(LookupQuery{key}, producer_index);
+  return state_->run_current_query<LookupAnswer>(*this, LookupQuery{key}, producer_index);
 }
 
 Result<std::vector<TransactionStatus>> Client::fetch_statuses(std::span<const StatusRequest> requests,
@@ -268,6 +271,7 @@ Result<std::vector<TransactionStatus>> Client::fetch_statuses(std::span<const St
     }
     if (subset.empty() || std::exchange(previous_count, subset.size()) == subset.size()) return statuses;
     Result<std::vector<TransactionStatus>> results = fetch_once(subset);
+    PROOFLEDGER_RETURN_IF_ERROR(check_chain());
     if (!results || producer_index) return results;
     auto result = results->begin();
     for (TransactionStatus& status : statuses) {
@@ -282,7 +286,7 @@ Result<AccountProofAnswer> Client::prove_account(AccountId account_id, std::opti
 
 Result<AccountProofAnswer> Client::prove_nonces(const AccountProofQuery& query,
                                                 std::optional<uint32_t> producer_index) {
-  return state_->run_current_query<AccountProofAnswer>(query, producer_index);
+  return state_->run_current_query<AccountProofAnswer>(*this, query, producer_index);
 }
 
 Result<RegistryAnswer> Client::prove_registry(std::optional<uint32_t> producer_index) {
@@ -309,7 +313,7 @@ Result<SigningContext> Client::get_signing_context() {
 
 Result<PaymentsAnswer> Client::prove_payments(AccountId account_id, std::span<const PaymentId> ids) {
   return state_->run_current_query<PaymentsAnswer>(
-      PaymentsQuery{account_id, {ids.begin(), ids.end()}, ProofScope::all_ids}, std::nullopt);
+      *this, PaymentsQuery{account_id, {ids.begin(), ids.end()}, ProofScope::all_ids}, std::nullopt);
 }
 
 Result<FinalityProof> Client::fetch_headers(Height first_height, std::optional<uint32_t> producer_index) {

@@ -121,7 +121,8 @@ class Client {
   Result<Height> choose_expiry_height(Duration validity);
 
   /// Fails with "chain_mismatch" and the last common height once the client has found that the chain lacks a header
-  /// which it had verified. It then submits nothing further, and its queries read the new chain.
+  /// which it had verified. It then submits nothing further, and its account proofs, look-ups and statuses fail
+  /// likewise. Its other queries read the new chain.
   Status check_chain();
 
   /// Returns the number of configured producers, connected or not.

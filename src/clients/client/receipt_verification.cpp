@@ -36,49 +36,64 @@ Status FinalityVerifier::verify_head(const Hash& challenge, const HeadAnswer& an
   // This comes first, so that a replayed block does not count as one that the client has seen.
   PROOFLEDGER_RETURN_IF_ERROR(
       verify_read_certificate(**chain, challenge, answer.certificate, answer.ancestors, header));
-  PROOFLEDGER_RETURN_IF_ERROR(verify_registry(answer.registry));
+  PROOFLEDGER_RETURN_IF_ERROR(verify_cached_certificate(finality.certificate));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      verify_registry_proof(answer.registry.proof, {.currencies = genesis_currencies_}, header.state_root));
   head_height_ = header.height;
   if (generations_ != answer.registry.proof.registry.generations) confirmed_hashes_.clear();
   generations_ = answer.registry.proof.registry.generations;
+  if (!generations_.empty()) {
+    confirm_headers(header.height, std::array{hash_header(header)});
+    const BlockReference& tip = finality.certificate.vote.justify_tip;
+    confirm_headers(tip.height, {&tip.header_hash, 1});
+  }
+  if (on_verified_) on_verified_(finality);
   return {};
 }
 
 // Each epoch has its own views, so those that ended the earlier epochs count too.
-bool FinalityVerifier::is_certificate_void(const FinalityProof& proof, const Generation& generation) const {
+bool FinalityVerifier::precedes_generation(const FinalityProof& proof, const Generation& generation) const {
   const Vote& vote = proof.certificate.vote;
-  if (vote.justify_tip.height <= generation.lock_height || vote.rank.view >= generation.number) return false;
+  if (vote.rank.view >= generation.number) return false;
   return std::ranges::none_of(epochs_->read_handovers(0, SIZE_MAX), [&](const Handover& handover) {
     return handover.delta.epoch < vote.epoch && handover.finality.certificate.vote.rank.view >= generation.number;
   });
 }
 
 Survival FinalityVerifier::get_survival(const FinalityProof& proof) const {
-  const Height height = proof.headers.front().height;
-  Survival survival = Survival::confirmed;
-  for (const Generation& generation : generations_) {
-    if (!is_certificate_void(proof, generation)) continue;
-    // Below the head, the blocks that survive such a generation have void certificates too.
-    const bool may_survive = (generation.keeps_certificates || generation.lock_height == 0) && height < head_height_;
-    if (!may_survive && height > generation.lock_height) return Survival::lost;
-    if (!is_header_confirmed(proof.certificate.vote.justify_tip.header_hash)) survival = Survival::unconfirmed;
-  }
-  return survival;
+  if (generations_.empty() || !precedes_generation(proof, generations_.back())) return Survival::confirmed;
+  const BlockReference& tip = proof.certificate.vote.justify_tip;
+  const std::optional<Hash> hash = find_confirmed_hash(tip.height);
+  if (!hash) return Survival::unconfirmed;
+  return *hash == tip.header_hash ? Survival::confirmed : Survival::lost;
 }
 
-void FinalityVerifier::confirm_headers(std::span<const Hash> header_hashes) {
+bool FinalityVerifier::is_far_below_locks(const FinalityProof& proof) const {
+  return std::ranges::all_of(generations_, [&](const Generation& generation) {
+    return proof.headers.back().height + header_range_size_max < generation.lock_height ||
+           !precedes_generation(proof, generation);
+  });
+}
+
+void FinalityVerifier::confirm_headers(Height first_height, std::span<const Hash> header_hashes) {
   if (confirmed_hashes_.size() > confirmed_header_count_max) confirmed_hashes_.clear();
-  confirmed_hashes_.insert(header_hashes.begin(), header_hashes.end());
+  for (const Hash& hash : header_hashes) confirmed_hashes_[first_height++] = hash;
+}
+
+std::optional<Hash> FinalityVerifier::find_confirmed_hash(Height height) const {
+  const auto entry = confirmed_hashes_.find(height);
+  return entry == confirmed_hashes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 Status FinalityVerifier::verify_finality(const FinalityProof& proof) {
   PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(proof));
   PROOFLEDGER_RETURN_IF_ERROR(verify_cached_certificate(proof.certificate));
-  const Height height = proof.headers.front().height;
+  const Height height = proof.headers.back().height;
   const Survival survival = get_survival(proof);
-  if (survival == Survival::lost) return make_error("block_lost", "a generation has lost block {}", height);
+  if (survival == Survival::lost) return make_error("block_lost", "the chain has another header at height {}", height);
   if (survival == Survival::unconfirmed) {
     return make_error("answer_unconfirmed",
-                      "block {} precedes a declared loss, and neither a second producer nor the "
+                      "block {} precedes a generation, and neither a second producer nor the "
                       "later headers show that it has survived",
                       height);
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "api/messages.hpp"
@@ -9,11 +10,12 @@
 
 namespace proofledger {
 
-/// What the generations of the last head say about the blocks of a finality proof.
+/// Whether the blocks of a finality proof are on the chain of the last head.
 enum class Survival : uint8_t {
   confirmed,
-  /// A generation has voided the certificate, and gave the surviving blocks no new ones.
+  /// The certificate precedes a generation, and no header hash has decided yet.
   unconfirmed,
+  /// That chain has another header hash at the height of the proof's last header.
   lost,
 };
 
@@ -32,22 +34,26 @@ class FinalityVerifier {
   /// See the free function verify_receipt().
   Status verify_receipt(const Receipt& receipt);
   Status verify_registry(const RegistryAnswer& answer);
-  /// Also verifies that the block is current. From then on, a proof fails with "block_lost" if that block's generations
-  /// show it to be lost, and with "answer_unconfirmed" if they leave that open. The verifier must have an EpochHistory.
+  /// Also verifies that the block is current. From then on, a proof fails with "block_lost" for Survival::lost, and
+  /// with "answer_unconfirmed" for Survival::unconfirmed. The verifier must have an EpochHistory.
   Status verify_head(const Hash& challenge, const HeadAnswer& answer);
 
   /// Verifies nothing. `proof` must have a header.
   Survival get_survival(const FinalityProof& proof) const;
-  /// Records that the chain of the last head has these headers.
-  void confirm_headers(std::span<const Hash> header_hashes);
-  bool is_header_confirmed(const Hash& header_hash) const { return confirmed_hashes_.contains(header_hash); }
+  /// Returns true if the proof ends over header_range_size_max blocks below the lock of each generation that its
+  /// certificate precedes. Only a restore that loses an earlier generation can lose such a block.
+  bool is_far_below_locks(const FinalityProof& proof) const;
+  /// Records that the chain of the last head has these consecutive headers.
+  void confirm_headers(Height first_height, std::span<const Hash> header_hashes);
+  /// Returns the hash that the chain of the last head is known to have at `height`.
+  std::optional<Hash> find_confirmed_hash(Height height) const;
   Height get_head_height() const { return head_height_; }
   uint64_t get_signature_check_count() const { return signature_check_count_; }
 
  private:
   Status verify_cached_certificate(const QuorumCertificate& certificate);
-  /// Returns true if the certificate precedes `generation`, and finalizes a block above its lock.
-  bool is_certificate_void(const FinalityProof& proof, const Generation& generation) const;
+  /// Returns true if the certificate is from before the view floor of `generation`.
+  bool precedes_generation(const FinalityProof& proof, const Generation& generation) const;
 
   const EpochSource* epochs_ = nullptr;
   std::function<Status(const QuorumCertificate&)> verify_certificate_;
@@ -59,7 +65,7 @@ class FinalityVerifier {
   // Of the last verify_head().
   Height head_height_ = 0;
   std::vector<Generation> generations_;
-  std::set<Hash> confirmed_hashes_;
+  std::map<Height, Hash> confirmed_hashes_;
 };
 
 /// Checks that `record` names the sender and exactly the nonces of `transaction`. It does not compare the hash.

@@ -21,10 +21,13 @@ SurvivalChecker::SurvivalChecker(Dependencies dependencies)
 
 void SurvivalChecker::request_head() {
   if (has_head_ || dependencies_.settings.allows_stale_reads || std::exchange(is_head_requested_, true)) return;
+  query_head([this](const Result<Answer>&) { is_head_requested_ = false; });
+}
+
+void SurvivalChecker::query_head(AnswerHandler on_answer) {
   HeadQuery query;
   dependencies_.runtime.random.fill_bytes(query.challenge.bytes);
-  dependencies_.queries.start_query(query, std::nullopt,
-                                    observe_head([this](const Result<Answer>&) { is_head_requested_ = false; }));
+  dependencies_.queries.start_query(query, std::nullopt, observe_head(std::move(on_answer)));
 }
 
 AnswerHandler SurvivalChecker::observe_head(AnswerHandler on_answer) {
@@ -58,6 +61,9 @@ bool SurvivalChecker::needs_head(const ClientResponse& response) const {
 
 std::map<Height, Hash> SurvivalChecker::list_unconfirmed_headers(const ClientResponse& response) const {
   std::map<Height, Hash> headers;
+  // A read certificate confirms its head.
+  const auto* answer = std::get_if<QueryResponse>(&response);
+  if (answer != nullptr && std::holds_alternative<HeadAnswer>(answer->answer)) return headers;
   visit_response_parts<FinalityProof>(response, [&](const FinalityProof& proof) {
     if (proof.headers.empty() || dependencies_.verifier.get_survival(proof) != Survival::unconfirmed) return;
     const BlockReference& tip = proof.certificate.vote.justify_tip;
@@ -100,8 +106,8 @@ bool SurvivalChecker::advance_check(uint32_t producer_index, DeferredResponse& d
     return false;
   }
   if (const std::shared_ptr<Check>& check = deferred.check) {
-    const auto count = std::ranges::count_if(check->targets | std::views::values, [&](const Hash& header_hash) {
-      return dependencies_.verifier.is_header_confirmed(header_hash);
+    const auto count = std::ranges::count_if(check->targets | std::views::keys, [&](Height height) {
+      return dependencies_.verifier.find_confirmed_hash(height).has_value();
     });
     const bool is_linking = !check->linked_hashes.empty();
     const bool is_running =
@@ -109,10 +115,10 @@ bool SurvivalChecker::advance_check(uint32_t producer_index, DeferredResponse& d
     if (is_running && count != std::ssize(check->targets)) return false;
     if (count == 0) {
       if (is_linking) return true;
-      deferred.check =
-          std::make_shared<Check>(Check{.targets = check->targets, .linked_hashes = {check->targets.begin()->second}});
-      extend_link(producer_index, deferred.check);
-      return false;
+      if (check->is_contradicted || !confirm_locked_headers(deferred.response)) {
+        deferred.check = start_link(producer_index, check->targets);
+        return false;
+      }
     }
   }
   const std::map<Height, Hash> headers = list_unconfirmed_headers(deferred.response);
@@ -139,8 +145,12 @@ std::shared_ptr<SurvivalChecker::Check> SurvivalChecker::ask_other_producers(uin
     if (!answer) return;
     for (const BlockHeader& header : std::get<FinalityProof>(*answer).headers) {
       const auto target = check->targets.find(header.height);
-      if (target != check->targets.end() && target->second == hash_header(header))
-        dependencies_.verifier.confirm_headers({&target->second, 1});
+      if (target == check->targets.end()) continue;
+      if (target->second == hash_header(header)) {
+        dependencies_.verifier.confirm_headers(header.height, {&target->second, 1});
+      } else {
+        check->is_contradicted = true;
+      }
     }
   };
   std::vector<uint32_t> others = dependencies_.pool.list_candidates(std::bind_front(std::equal_to(), producer_index));
@@ -149,6 +159,38 @@ std::shared_ptr<SurvivalChecker::Check> SurvivalChecker::ask_other_producers(uin
     check->pending_query_count += ranges.size();
     for (const HeaderRangeQuery& range : ranges) header_queries_.start_query(range, other, compare_headers);
   }
+  return check;
+}
+
+bool SurvivalChecker::confirm_locked_headers(const ClientResponse& response) {
+  FinalityVerifier& verifier = dependencies_.verifier;
+  bool has_confirmed = false;
+  visit_response_parts<FinalityProof>(response, [&](const FinalityProof& proof) {
+    if (proof.headers.empty() || verifier.get_survival(proof) != Survival::unconfirmed ||
+        !verifier.is_far_below_locks(proof) || !header_verifier_.verify_finality(proof)) {
+      return;
+    }
+    const BlockReference& tip = proof.certificate.vote.justify_tip;
+    verifier.confirm_headers(tip.height, {&tip.header_hash, 1});
+    has_confirmed = true;
+  });
+  return has_confirmed;
+}
+
+std::shared_ptr<SurvivalChecker::Check> SurvivalChecker::start_link(uint32_t producer_index,
+                                                                    const std::map<Height, Hash>& targets) {
+  auto check = std::make_shared<Check>(Check{.targets = targets, .linked_hashes = {targets.begin()->second}});
+  if (targets.begin()->first <= dependencies_.verifier.get_head_height()) {
+    extend_link(producer_index, check);
+    return check;
+  }
+  ++check->pending_query_count;
+  query_head([this, producer_index, weak_check = std::weak_ptr(check)](const Result<Answer>&) {
+    const std::shared_ptr<Check> link = weak_check.lock();
+    if (!link) return;
+    --link->pending_query_count;
+    extend_link(producer_index, link);
+  });
   return check;
 }
 
@@ -163,10 +205,17 @@ void SurvivalChecker::extend_link(uint32_t producer_index, const std::shared_ptr
     if (!answer) return;
     const auto& proof = std::get<FinalityProof>(*answer);
     if (proof.headers.front().parent_hash != link->linked_hashes.back()) return;
-    std::ranges::transform(proof.headers, std::back_inserter(link->linked_hashes), hash_header);
-    const Survival survival = dependencies_.verifier.get_survival(proof);
-    if (survival == Survival::confirmed) dependencies_.verifier.confirm_headers(link->linked_hashes);
-    if (survival == Survival::unconfirmed) extend_link(producer_index, link);
+    FinalityVerifier& verifier = dependencies_.verifier;
+    const Height first_height = link->targets.begin()->first;
+    for (const BlockHeader& header : proof.headers) {
+      link->linked_hashes.push_back(hash_header(header));
+      const std::optional<Hash> confirmed_hash = verifier.find_confirmed_hash(header.height);
+      if (!confirmed_hash) continue;
+      if (*confirmed_hash == link->linked_hashes.back()) verifier.confirm_headers(first_height, link->linked_hashes);
+      return;
+    }
+    if (verifier.get_survival(proof) != Survival::confirmed) return extend_link(producer_index, link);
+    verifier.confirm_headers(first_height, link->linked_hashes);
   };
   ++check->pending_query_count;
   header_queries_.start_query(HeaderRangeQuery{height, last_height}, producer_index, append_headers);

@@ -7,7 +7,8 @@ namespace proofledger {
 /// Holds a response back until the client's verifier can tell whether a generation has lost its blocks.
 ///
 /// An outcome waits for a head, which lists the generations. A header with Survival::unconfirmed waits until another
-/// producer has the same one, or until its own producer links it to a header with a valid certificate.
+/// producer has the same one, or until its own producer links it to a confirmed header. If no other producer has its
+/// height, FinalityVerifier::is_far_below_locks() replaces that link.
 class SurvivalChecker {
  public:
   /// Limits the download for one link to about 20 MB.
@@ -51,6 +52,8 @@ class SurvivalChecker {
     TimePoint deadline;
     /// From the first target on. It is empty while other producers are asked.
     std::vector<Hash> linked_hashes;
+    /// Another producer has another header at the height of a target.
+    bool is_contradicted = false;
   };
   struct DeferredResponse {
     ClientResponse response;
@@ -62,15 +65,20 @@ class SurvivalChecker {
     size_t encoded_size = 0;
   };
 
+  void query_head(AnswerHandler on_answer);
   bool needs_head(const ClientResponse& response) const;
   std::map<Height, Hash> list_unconfirmed_headers(const ClientResponse& response) const;
   /// Returns true if `deferred` waits no longer.
   bool advance_check(uint32_t producer_index, DeferredResponse& deferred);
   std::shared_ptr<Check> ask_other_producers(uint32_t producer_index, const std::map<Height, Hash>& headers);
+  /// Returns true if it has confirmed a header.
+  bool confirm_locked_headers(const ClientResponse& response);
+  /// Renews the head first if the first of `targets` is above it.
+  std::shared_ptr<Check> start_link(uint32_t producer_index, const std::map<Height, Hash>& targets);
   void extend_link(uint32_t producer_index, const std::shared_ptr<Check>& check);
 
   Dependencies dependencies_;
-  /// It has no head, so it accepts the void certificates of the headers that the checks read.
+  /// It has no head, so it accepts every certificate of the headers that the checks read.
   FinalityVerifier header_verifier_;
   QueryDispatcher header_queries_;
   /// By producer index.
