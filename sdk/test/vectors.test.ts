@@ -18,8 +18,12 @@ import {
   parseAmount,
   Verifier,
 } from "../src/index.js";
+import { createHandoverSource } from "../src/session/chain-tracker.js";
+import { Producer } from "../src/transport/producer.js";
+import { ChainVerifier } from "../src/verification/chain-verifier.js";
+import { verifyAccountProof } from "../src/verification/proofs.js";
 import { startMockProducer } from "./support/mock-producer.js";
-import { addRegistry, vectors } from "./support/vectors.js";
+import { addRegistry, vectorGenesis, vectors } from "./support/vectors.js";
 
 const { genesis } = vectors;
 
@@ -203,6 +207,10 @@ test("a client fetches hand-overs page by page", async (context) => {
       return { handovers: handovers.slice(firstEpoch, firstEpoch + 1) };
     }),
   );
-  const account = await new Client({ genesis, urls: [url] }).getAccount(proof.proof.account_id);
+  const source = createHandoverSource(new Producer(url, { attemptTimeoutMs: 30_000 }));
+  const account = await verifyAccountProof(new ChainVerifier(vectorGenesis), proof, source);
   assert.equal(account.balanceMinorUnits, BigInt(proof.proof.account.balance));
+  // The certified head stays in the first epoch, so those hand-overs are not current.
+  const client = new Client({ genesis, urls: [url], timeoutMs: 1, attemptTimeoutMs: 30_000 });
+  await assert.rejects(client.getAccount(proof.proof.account_id), /the current chain lacks the hand-over/);
 });

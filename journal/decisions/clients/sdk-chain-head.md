@@ -1,5 +1,7 @@
 # The SDK follows one verified head
 
+[Header hashes](current-chain-by-hash.md) have since replaced the rules about views.
+
 **Problem.** A certificate stays valid after a restore has lost its block. The SDK inferred a restore from the size of view numbers, asked two producers for
 unproven header hashes, and cached the result for a second. Pruned headers, three connection resets or a silent URL each made it accept a lost receipt or time out.
 

@@ -77,7 +77,7 @@ export async function confirmCursor(tracker: ChainTracker, scope: QueryScope, cu
   let isConfirmed = isLocked;
   if (hashPrefix !== undefined && (isLocked || height <= headBlock.height)) {
     try {
-      isConfirmed = (await tracker.fetchBlock(scope, height)).hash.startsWith(hashPrefix);
+      isConfirmed = (await tracker.fetchHash(scope, height))?.startsWith(hashPrefix) === true;
     } catch (error) {
       if (!isHistoryUnavailable(error)) throw error;
     }

@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
-import { ByzantineError, VerificationError } from "../errors.js";
+import { ByzantineError, hasErrorCode, LedgerError, VerificationError } from "../errors.js";
 import { listPostings } from "../format/operation.js";
 import type { OutcomeRecord, Receipt } from "../format/receipt.js";
 import { listStatementAccounts } from "../format/statement-accounts.js";
@@ -54,15 +54,22 @@ export async function queryOutcomePage(
   query: PageQuery,
 ): Promise<OutcomePage> {
   const { account, start, lastHeight, limit, hasReceipts } = query;
-  const response = await producer.sendRequest({
+  const request = {
     path: "/v1/outcomes",
     query: {
       ...createStreamQuery(session, account, start),
+      known_block: session.tracker.formatKnownBlock(),
       to_height: lastHeight,
       limit,
       receipts: String(hasReceipts),
     },
     response: outcomePage,
+  };
+  const response = await producer.sendRequest(request).catch(async (error: unknown) => {
+    if (!hasErrorCode(error, "parameter_invalid", "chain_mismatch")) throw error;
+    // Only a fresh head shows whether the position is lost. If it is not, the next request has that head's generation.
+    await session.tracker.fetchHead(scope);
+    throw new LedgerError("response_invalid", error.message);
   });
   const entries: ProvenEntry[] = response.outcomes;
   const page = { producer, entries, end: findPageEnd(producer, query, entries, parseCursor(response.next_cursor)) };
@@ -72,16 +79,18 @@ export async function queryOutcomePage(
   const { receipts: json = { results: [], proofs: [] } } = response;
   const receipts = await VerifiedResponse.verifyProofs(session.chain, producer, json, entries.length);
   const hashPrefixes = new Map<number, string>();
+  const outcomes: FinalOutcome[] = [];
   for (const [index, entry] of entries.entries()) {
     const outcome = receipts.extractOutcome(receipts.rows[index]);
     if (!matchesOutcome(entry, outcome) || (account !== undefined && !listStatementAccounts(entry).includes(account))) {
       throw createPageError(producer, `no matching receipt for outcome ${entry.index} of block ${entry.height}`);
     }
-    await session.tracker.acceptReceipt(scope, producer, outcome);
+    outcomes.push(outcome);
     entry.receipt = outcome.receipt;
     if (hashPrefixes.has(entry.height)) continue;
     hashPrefixes.set(entry.height, new FinalBlock(outcome.receipt.proof.finality).hash.slice(0, hashPrefixLength));
   }
+  await session.tracker.acceptReceipts(scope, producer, outcomes);
   return { ...page, hashPrefixes };
 }
 

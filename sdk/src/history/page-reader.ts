@@ -157,10 +157,7 @@ export class PageReader {
     const lastHeight = Math.min(heightMax, firstHeight + headerCountMax - 1);
     return pool.runQuery(scope, async (producer) => {
       const finality = await tracker.fetchHeaders(producer, firstHeight, lastHeight);
-      const headers = finality.headers.slice(0, lastHeight - firstHeight + 1);
-      // The last header's hash covers the others.
-      await tracker.acceptBlock(scope, producer, { ...finality, headers: finality.headers.slice(headers.length - 1) });
-      return headers;
+      return tracker.acceptHeaders(scope, producer, finality, lastHeight - firstHeight + 1);
     });
   }
 }

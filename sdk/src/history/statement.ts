@@ -165,8 +165,8 @@ function deriveStatementFields(
 async function confirmStates({ tracker }: Session, reader: PageReader, states: readonly FinalAccount[]): Promise<void> {
   const head = await tracker.fetchHead(reader.createScope());
   for (const { height, proof } of states) {
-    const block = height <= head.block.height ? await tracker.fetchBlock(reader.createScope(), height) : undefined;
-    if (block?.hash !== new FinalBlock(proof.finality).hash) {
+    const hash = height <= head.block.height ? await tracker.fetchHash(reader.createScope(), height) : undefined;
+    if (hash !== new FinalBlock(proof.finality).hash) {
       throw new LostBlockError(
         "receipt_lost",
         `the chain no longer has block ${height} of a state in between`,

@@ -1,5 +1,6 @@
 import { hasErrorCode, LedgerError } from "../errors.js";
 import type { AccountMode } from "../format/account.js";
+import { defineResponse } from "../format/codec.js";
 import { formatAddress } from "../format/text.js";
 import { Deadline } from "../transport/deadline.js";
 import { limitTime } from "../transport/retry.js";
@@ -68,17 +69,42 @@ export class AccountCache {
     return (await this.#getAccount(scope, accountId, anyTimeMs)).hasNonces;
   }
 
+  /** Returns undefined if the account does not exist, or the token cannot read it. */
+  async findMode(scope: CallScope, accountId: number): Promise<AccountMode | undefined> {
+    const { pool } = this.session;
+    const lookup = this.#readIfPermitted(accountId, () => this.fetchMode(scope, accountId));
+    try {
+      return await new Deadline(2 * pool.attemptTimeoutMs).limitPromise(lookup);
+    } catch (error) {
+      if (!hasErrorCode(error, "timeout")) throw error;
+    }
+    // The refusal of one producer stands if no other has proved the account by now.
+    const request = { path: `/v1/accounts/${accountId}`, response: defineResponse({}) };
+    const answers = await Promise.allSettled(pool.listProducers().map((producer) => producer.sendRequest(request)));
+    const isForbidden =
+      answers.every(({ status }) => status === "rejected") &&
+      answers.some((answer) => answer.status === "rejected" && hasErrorCode(answer.reason, "forbidden"));
+    return isForbidden ? undefined : lookup;
+  }
+
   async #findReadableCurrency(scope: CallScope, accountIds: number[]): Promise<WalletCurrency | undefined> {
-    for (const accountId of accountIds.filter((candidate) => !this.#forbiddenIds.has(candidate))) {
-      try {
-        return await this.fetchCurrency(scope, accountId);
-      } catch (error) {
-        if (!hasErrorCode(error, "forbidden", "unknown_account")) throw error;
-        if (this.#forbiddenIds.size >= entryCountMax) this.#forbiddenIds.clear();
-        if (error.code === "forbidden") this.#forbiddenIds.add(accountId);
-      }
+    for (const accountId of accountIds) {
+      const currency = await this.#readIfPermitted(accountId, () => this.fetchCurrency(scope, accountId));
+      if (currency !== undefined) return currency;
     }
     return undefined;
+  }
+
+  async #readIfPermitted<Value>(accountId: number, read: () => Promise<Value>): Promise<Value | undefined> {
+    if (this.#forbiddenIds.has(accountId)) return undefined;
+    try {
+      return await read();
+    } catch (error) {
+      if (!hasErrorCode(error, "forbidden", "unknown_account")) throw error;
+      if (this.#forbiddenIds.size >= entryCountMax) this.#forbiddenIds.clear();
+      if (error.code === "forbidden") this.#forbiddenIds.add(accountId);
+      return undefined;
+    }
   }
 
   #getAccount(scope: CallScope, accountId: number, timeMs: number): Promise<CachedAccount> {

@@ -2,13 +2,14 @@ import { randomBytes } from "node:crypto";
 
 import {
   ByzantineError,
+  hasErrorCode,
   ignoreErrorCodes,
   LedgerError,
   LostBlockError,
   toError,
   VerificationError,
 } from "../errors.js";
-import { type FinalityProof, finalityProofCodec, hashHeader } from "../format/chain.js";
+import { type FinalityProof, finalityProofCodec, hashHeader, type Header } from "../format/chain.js";
 import { defineResponse } from "../format/codec.js";
 import { registryProofCodec } from "../format/registry.js";
 import { Batcher } from "../transport/batcher.js";
@@ -17,19 +18,20 @@ import { hedgeDelayMs, type ProducerPool } from "../transport/producer-pool.js";
 import { type Producer, RefusalError } from "../transport/producer.js";
 import type { QueryScope } from "../transport/query-run.js";
 import { handoverPage } from "../transport/responses.js";
-import { isHistoryUnavailable } from "../transport/retry.js";
+import { isHistoryUnavailable, isPermanent, waitBeforeRetry } from "../transport/retry.js";
 import {
   type ChainHead,
   FinalBlock,
   findLowestLock,
   getGenerationNumber,
   isCertificateVoid,
-  omitUnlockedGenerations,
+  listExtraGenerations,
 } from "../verification/chain-head.js";
 import type { ChainVerifier, HandoverSource } from "../verification/chain-verifier.js";
 import type { FinalOutcome } from "../verification/proofs.js";
 import { certifiedHeadCodec, verifyReadCertificate } from "../verification/read-certificate.js";
 import { type FinalRegistry, verifyRegistryProof } from "../verification/registry.js";
+import { Ancestry, LostProofError, shortPageSize } from "./ancestry.js";
 
 interface HeadRequest {
   scope: QueryScope;
@@ -41,8 +43,14 @@ interface HeadAnswer extends ChainHead {
   registry: FinalRegistry;
   /** A fork of the client's verifier, with that producer's hand-overs. */
   chain: ChainVerifier;
-  /** The client's block, if that producer has proved another one at its height. */
-  replacedBlock?: FinalBlock;
+  producer: Producer;
+  /** The producer's claim that its chain has the client's head. */
+  hasKnownBlock: boolean;
+}
+
+/** A head that was current during its query, with the answers that led to it. */
+interface FreshHead extends HeadAnswer {
+  answers: HeadAnswer[];
 }
 
 /** When a transaction was signed, on the clock of `performance.now`, and the head at that time. */
@@ -52,27 +60,23 @@ export interface SigningTime {
 }
 
 export const hashPrefixLength = 16;
-const confirmedHashCountMax = 100_000;
-const headerPageSize = 1024;
-const linkedHeaderCountMax = 64 * headerPageSize;
 /** The start of the process: any head that the client has is recent enough. */
 export const anyTimeMs = 0;
 
 /**
  * Follows the highest block that the client has verified, the head. A certificate stays valid after a restore has lost its
- * block, so every proof is checked against the head's generations. The head never moves to another chain: once it is lost,
+ * block, so a block counts only as an ancestor of a fresh head. The head never moves to another chain: once it is lost,
  * every call fails with `chain_mismatch`.
  */
 export class ChainTracker {
-  #head: ChainHead | undefined;
+  /** Has the head. */
+  #ancestry: Ancestry | undefined;
   #registry: FinalRegistry | undefined;
   /** The head is at or above every block that was final at this time. */
   #currentTimeMs = -Infinity;
   #mismatch: LostBlockError | undefined;
   /** One of the deadlines of the last query for the head. */
   #queryDeadline: Deadline | undefined;
-  /** By `formatHashKey`, the headers that are on the head's chain despite a void certificate. */
-  readonly #confirmedHashes = new Map<string, string>();
   readonly #batcher = new Batcher(
     { batchSizeMax: Infinity, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
     (requests: HeadRequest[]) => this.#serveRequests(requests),
@@ -91,8 +95,12 @@ export class ChainTracker {
 
   /** Needs an earlier `fetchHead`. */
   getHead(): ChainHead {
+    return this.#getAncestry().head;
+  }
+
+  #getAncestry(): Ancestry {
     if (this.#mismatch !== undefined) throw this.#mismatch;
-    return this.#head as ChainHead;
+    return this.#ancestry as Ancestry;
   }
 
   /** Returns the `known_block` parameter, with which a producer on another chain refuses a request. */
@@ -106,7 +114,7 @@ export class ChainTracker {
    */
   async fetchHead(scope: QueryScope, timeMs = performance.now()): Promise<ChainHead> {
     if (this.#currentTimeMs >= timeMs || this.#mismatch !== undefined) return this.getHead();
-    for (const deadline of scope.deadlines) deadline.blockingDeadline = this.#queryDeadline;
+    for (const deadline of scope.deadlines) deadline.blockingQueries = this.#queryDeadline?.unconfirmedQueries;
     await this.#batcher.processItem({ scope, timeMs });
     return this.getHead();
   }
@@ -115,10 +123,11 @@ export class ChainTracker {
   async #checkNewHandover(finality: FinalityProof): Promise<void> {
     const deadline = new Deadline(this.pool.attemptTimeoutMs);
     const query = deadline.limitPromise(this.fetchHead({ deadlines: [deadline] }));
-    await ignoreErrorCodes(query, "timeout", "answer_unconfirmed");
+    const head = await ignoreErrorCodes(query, "timeout", "answer_unconfirmed");
     const block = new FinalBlock(finality);
-    if (this.#isLost(block, this.getHead()))
-      throw new VerificationError("handover_invalid", `a restore has lost the hand-over of block ${block.height}`);
+    // The verifier has learned the hand-overs below that head. Without one, the hand-over may replace a dead producer.
+    if (head === undefined || head.block.hash === block.hash || this.chain.hasHandover(block.header)) return;
+    throw new VerificationError("handover_invalid", `the current chain lacks the hand-over of block ${block.height}`);
   }
 
   async fetchRegistry(scope: QueryScope): Promise<FinalRegistry> {
@@ -133,128 +142,107 @@ export class ChainTracker {
     throw new LedgerError("unknown_account", `account ${accountId} does not exist`);
   }
 
-  /** Throws unless the first header of the verified `finality` is on the head's chain. */
-  async acceptBlock(scope: QueryScope, producer: Producer, finality: FinalityProof): Promise<FinalBlock> {
+  /** Throws unless the first header of the verified `finality` is the head or its ancestor. */
+  async acceptBlock(scope: QueryScope, producer: Producer, finality: FinalityProof): Promise<void> {
     const block = new FinalBlock(finality);
-    // A later view can be that of a recovery.
-    if (block.hasLaterView(this.getHead().block)) await this.fetchHead(scope);
-    const head = this.getHead();
-    this.#rejectLostBlock(producer, block, omitUnlockedGenerations(head));
-    if (isCertificateVoid(this.chain, block, head.generations)) {
-      if ((await this.#fetchConfirmedHash(scope, block.height)) === block.hash) return block;
-      throw createLostError(producer, block.height);
-    }
-    if (block.contradicts(head.block)) throw this.#recordMismatch(head.block);
-    if (block.height > head.block.height) this.#head = { ...head, block };
-    return block;
+    if (block.height > this.getHead().block.height && block.height > (await this.fetchHead(scope)).block.height)
+      throw new VerificationError(
+        "proof_invalid",
+        `${producer.url} proved block ${block.height} above the current one`,
+      );
+    const isCurrent = await this.#getAncestry()
+      .hasBlock(block)
+      .catch((thrown: unknown) => {
+        if (thrown instanceof LostProofError && thrown.url === producer.url) throw thrown;
+        const error = toError(thrown);
+        const message = `block ${block.height} of ${producer.url} is unconfirmed: ${error.message}`;
+        // A producer reads each proof from its headers.
+        if (hasErrorCode(thrown, "pruned")) throw new ByzantineError("proof_invalid", message);
+        if (isPermanent(error) || hasErrorCode(thrown, "client_closed")) throw error;
+        throw new VerificationError("proof_invalid", message);
+      });
+    if (!isCurrent) throw new LostProofError(producer, block.height);
+  }
+
+  /** The same for the first `headerCount` headers, which it returns. */
+  async acceptHeaders(
+    scope: QueryScope,
+    producer: Producer,
+    finality: FinalityProof,
+    headerCount: number,
+  ): Promise<Header[]> {
+    const headers = finality.headers.slice(0, headerCount);
+    // The last header's hash covers the others.
+    await this.acceptBlock(scope, producer, { ...finality, headers: finality.headers.slice(headers.length - 1) });
+    this.#getAncestry().addHeaders(headers);
+    return headers;
   }
 
   /** The same for the proof of a state, which must not be below `heightMin` either. */
   async acceptState(scope: QueryScope, producer: Producer, finality: FinalityProof, heightMin: number): Promise<void> {
-    checkHeight(producer, await this.acceptBlock(scope, producer, finality), heightMin);
+    await this.acceptBlock(scope, producer, finality);
+    checkHeight(producer, new FinalBlock(finality), heightMin);
   }
 
-  /** The same for a receipt. It needs a head that was fetched since the start of the call. */
-  async acceptReceipt(scope: QueryScope, producer: Producer, { receipt }: FinalOutcome): Promise<void> {
-    const { height } = await this.acceptBlock(scope, producer, receipt.proof.finality);
-    const { generation = "0" } = receipt.transaction;
-    // After two restores, a generation can be lost although the second lock is above its blocks.
-    if (generation !== "0" && !this.getHead().generations.some(({ number }) => number === generation)) {
-      throw createLostError(producer, height);
-    }
+  /** The same for receipts, which share their header queries. It needs a head that was fetched since the start of the call. */
+  async acceptReceipts(scope: QueryScope, producer: Producer, outcomes: FinalOutcome[]): Promise<void> {
+    if (outcomes.some(({ height }) => height > this.getHead().block.height)) await this.fetchHead(scope);
+    const lostOutcome = outcomes.find((outcome) => this.hasLostGeneration(outcome));
+    if (lostOutcome !== undefined) throw new LostProofError(producer, lostOutcome.height);
+    const proofs = new Set(outcomes.map(({ receipt }) => receipt.proof.finality));
+    await Promise.all([...proofs].map((finality) => this.acceptBlock(scope, producer, finality)));
   }
 
-  /** A block with a transaction that this process has signed is later than the signature, so it needs no query. */
-  acceptOwnReceipt(producer: Producer, outcome: FinalOutcome, signingTime: SigningTime): void {
+  /** Returns whether the head's chain never had the generation that the transaction names, or has ended it below its block. */
+  hasLostGeneration({ height, receipt: { transaction } }: FinalOutcome): boolean {
+    const [head, { generation }] = [this.getHead(), transaction];
+    if (generation === undefined || generation === getGenerationNumber(head)) return false;
+    const isListed = generation === "0" || head.generations.some(({ number }) => number === generation);
+    return !isListed || height > head.block.height;
+  }
+
+  /** A block with a transaction that this process has signed is later than the signature, so it is a fresh head itself. */
+  async acceptOwnReceipt(
+    scope: QueryScope,
+    producer: Producer,
+    outcome: FinalOutcome,
+    signingTime: SigningTime,
+  ): Promise<void> {
     const block = new FinalBlock(outcome.receipt.proof.finality);
-    const head = this.getHead();
-    this.#rejectLostBlock(producer, block, head);
+    const ancestry = this.#getAncestry();
+    const { head } = ancestry;
+    const hasOtherHash = (ancestry.findHash(block.height) ?? block.hash) !== block.hash;
+    if (hasOtherHash || outcome.receipt.transaction.generation !== getGenerationNumber(head)) {
+      // A restore since the signature may have lost the block, or the head.
+      await this.fetchHead(scope);
+      return this.acceptReceipts(scope, producer, [outcome]);
+    }
     if (block.height <= signingTime.block.height) throw this.#recordMismatch(signingTime.block);
-    if (block.contradicts(head.block)) throw this.#recordMismatch(head.block);
-    if (block.height > head.block.height) this.#head = { ...head, block };
+    if (block.height > head.block.height) ancestry.advanceHead({ ...head, block });
     this.#currentTimeMs = Math.max(this.#currentTimeMs, signingTime.timeMs);
   }
 
   /** Returns a verified proof whose headers start at `firstHeight`, and may end before or after `lastHeight`. */
-  async fetchHeaders(
-    producer: Producer,
-    firstHeight: number,
-    lastHeight: number,
-    chain = this.chain,
-  ): Promise<FinalityProof> {
+  async fetchHeaders(producer: Producer, firstHeight: number, lastHeight: number): Promise<FinalityProof> {
     const query = { from_height: firstHeight, to_height: lastHeight };
     const finality = await producer.sendRequest({ path: "/v1/headers", query, response: finalityProofCodec });
-    const { height } = await chain.verifyFinality(finality, createHandoverSource(producer));
+    const { height } = await this.chain.verifyFinality(finality, createHandoverSource(producer));
     if (Number(height) === firstHeight) return finality;
     throw new VerificationError("response_invalid", `${producer.url} returned header ${height} for ${firstHeight}`);
   }
 
-  /** Returns the block at `height` on the chain of `head`. */
-  async fetchBlock(scope: QueryScope, height: number, head = this.getHead()): Promise<FinalBlock> {
-    const lockedHead = omitUnlockedGenerations(head);
-    const query = (producer: Producer) => this.#queryBlock(producer, height, lockedHead);
-    const answerCount = lockedHead.generations.length < head.generations.length ? 2 : 1;
-    const findConflict = (left: FinalBlock, right: FinalBlock) =>
-      left.hash === right.hash
-        ? undefined
-        : new LedgerError("answer_unconfirmed", `no two producers agree on block ${height}. Add another to urls`);
-    const soleQuery = async (producer: Producer) => this.#linkBlock(producer, await query(producer), head);
-    const options = { answerCount, hedgeDelayMs, findConflict, soleQuery } as const;
-    const [block] = await this.pool.collectAnswers(scope, query, options);
-    return block as FinalBlock;
-  }
-
-  /** Throws unless the descendants of `block` lead to a confirmed header, or to a certificate that `head` does not void. */
-  async #linkBlock(producer: Producer, block: FinalBlock, head: ChainHead): Promise<FinalBlock> {
-    const hashes = new Map([[formatHashKey(block.height, head), block.hash]]);
-    const isConfirmed = ({ height, hash }: FinalBlock) =>
-      this.#confirmedHashes.get(formatHashKey(height, head)) === hash;
-    for (let last = block; isCertificateVoid(this.chain, last, head.generations) && !isConfirmed(last);) {
-      if (hashes.size > linkedHeaderCountMax) {
-        const message = `block ${block.height} is over ${linkedHeaderCountMax} blocks below a later generation, so a second producer must confirm it. Add another to urls`;
-        throw new RefusalError("answer_unconfirmed", message, false);
-      }
-      // A block that is not lost is below the head, whose certificate is not void.
-      if (last.height >= head.block.height) throw createLostError(producer, block.height);
-      const lastHeight = Math.min(last.height + headerPageSize, head.block.height);
-      const { headers, certificate } = await this.fetchHeaders(producer, last.height + 1, lastHeight);
-      if (headers[0]?.parent_hash !== last.hash) throw createLostError(producer, block.height);
-      for (const header of headers) hashes.set(formatHashKey(Number(header.height) - 1, head), header.parent_hash);
-      last = new FinalBlock({ headers: headers.slice(-1), certificate });
+  /**
+   * Returns the header hash at `height` on the head's chain, or undefined if that stays lower for `attemptTimeoutMs`: a
+   * fresh head is below a final block only until the holders release that block, unless it is lost.
+   */
+  async fetchHash(scope: QueryScope, height: number): Promise<string | undefined> {
+    const deadline = new Deadline(this.pool.attemptTimeoutMs);
+    for (let failureCount = 0; height > this.getHead().block.height; failureCount++) {
+      if (deadline.isExpired()) return undefined;
+      await waitBeforeRetry(undefined, failureCount);
+      await this.fetchHead(scope);
     }
-    this.#addConfirmedHashes(hashes);
-    return block;
-  }
-
-  async #fetchConfirmedHash(scope: QueryScope, height: number): Promise<string> {
-    const key = formatHashKey(height, this.getHead());
-    const hash = this.#confirmedHashes.get(key) ?? (await this.fetchBlock(scope, height)).hash;
-    this.#addConfirmedHashes(new Map([[key, hash]]));
-    return hash;
-  }
-
-  #addConfirmedHashes(hashes: Map<string, string>): void {
-    if (this.#confirmedHashes.size + hashes.size > confirmedHashCountMax) this.#confirmedHashes.clear();
-    for (const [key, hash] of hashes) this.#confirmedHashes.set(key, hash);
-  }
-
-  async #queryBlock(producer: Producer, height: number, head: ChainHead, chain = this.chain): Promise<FinalBlock> {
-    const block = new FinalBlock(await this.fetchHeaders(producer, height, height, chain));
-    this.#rejectLostBlock(producer, block, head, chain);
-    return block;
-  }
-
-  /** Rejects the replay of a block that the client has not accepted, which must not stop it. */
-  #rejectLostBlock(producer: Producer, block: FinalBlock, head: ChainHead, chain = this.chain): void {
-    if (this.#isLost(block, head, chain)) throw createLostError(producer, block.height);
-  }
-
-  /** `chain` has verified `block`. */
-  #isLost(block: FinalBlock, head: ChainHead, chain = this.chain): boolean {
-    return (
-      isCertificateVoid(chain, block, head.generations) ||
-      (head.block.hasLaterView(block) && head.block.contradicts(block))
-    );
+    return this.#getAncestry().fetchHash(scope, height);
   }
 
   async #serveRequests(requests: HeadRequest[]): Promise<undefined[]> {
@@ -265,96 +253,106 @@ export class ChainTracker {
   }
 
   async #updateHead(scope: QueryScope): Promise<void> {
-    const startTimeMs = performance.now();
-    const latest = await this.#collectHeads(scope);
+    const [startTimeMs, startHead] = [performance.now(), this.#ancestry?.head];
+    const latest = await this.#collectHeads(scope, startHead);
     this.chain.mergeFork(latest.chain);
-    await this.#confirmHead(scope, latest, latest.replacedBlock);
-    // A receipt can have advanced the head since the query.
-    const block =
-      this.#head !== undefined && this.#head.block.height > latest.block.height ? this.#head.block : latest.block;
-    this.#head = { block, generations: latest.generations };
+    const producers = new Set([latest, ...latest.answers].map(({ producer }) => producer));
+    const latestHead = { block: latest.block, generations: latest.generations };
+    const createAncestry = (linkLengthMax?: number) =>
+      new Ancestry(this.chain, this.pool, this.fetchHeaders.bind(this), latestHead, producers, linkLengthMax);
+    // Every read renews the head, so a link to the previous one must fit one request.
+    const ancestry = createAncestry(shortPageSize - 1);
+    const claimCount = latest.answers.filter(({ hasKnownBlock }) => hasKnownBlock).length;
+    // A receipt can advance the head at any time.
+    let head = startHead;
+    if (head !== undefined) await this.#confirmHead(scope, head, ancestry, claimCount >= 2);
+    while (this.#ancestry !== undefined && this.#ancestry.head !== head)
+      await this.#confirmHead(scope, (head = this.#ancestry.head), ancestry, false);
+    if (head === undefined || listExtraGenerations(latest, head).length > 0) this.#ancestry = createAncestry();
+    else this.#ancestry?.advanceHead(head.block.height > latest.block.height ? head : latestHead, producers);
     this.#registry = latest.registry;
     this.#currentTimeMs = Math.max(this.#currentTimeMs, startTimeMs);
   }
 
-  /** Returns a certified answer, or the later of two whose hand-overs agree, with the `replacedBlock` of either. */
-  async #collectHeads(scope: QueryScope): Promise<HeadAnswer> {
-    const [startTimeMs, startHead] = [performance.now(), this.#head];
+  /** Returns a block that two producers agree on, or that has a read certificate. */
+  async #collectHeads(scope: QueryScope, startHead: ChainHead | undefined): Promise<FreshHead> {
+    const startTimeMs = performance.now();
     this.#queryDeadline = scope.deadlines[0];
     const lowerProducers = new Set<Producer>();
     const queryProducer = async (producer: Producer, challenge?: string) => {
       const answer = await this.#queryHead(producer, startHead, challenge);
-      if (startHead === undefined || answer.replacedBlock !== undefined || this.#isLost(startHead.block, answer))
-        return answer;
-      this.#rejectLostBlock(producer, answer.block, startHead, answer.chain);
+      if (startHead === undefined || listExtraGenerations(answer, startHead).length > 0) return answer;
       // A current state is below a final block only until the holders release that block, unless it is lost.
       const hasWaited = performance.now() - startTimeMs >= this.pool.attemptTimeoutMs;
       if (hasWaited && answer.block.height < startHead.block.height) lowerProducers.add(producer);
-      if (lowerProducers.size >= Math.min(2, this.pool.producerCount)) throw this.#recordMismatch(startHead.block);
+      if (lowerProducers.size >= Math.min(2, this.pool.producerCount)) throw this.#recordLoss(startHead, answer);
       checkHeight(producer, answer.block, startHead.block.height);
       return answer;
     };
-    let answers: HeadAnswer[];
+    const soleQuery = (producer: Producer) => queryProducer(producer, randomBytes(32).toString("hex"));
     try {
-      const soleQuery = (producer: Producer) => queryProducer(producer, randomBytes(32).toString("hex"));
       const options = { answerCount: 2, hedgeDelayMs, findConflict: findHeadConflict, soleQuery } as const;
-      answers = await this.pool.collectAnswers(scope, queryProducer, options);
+      const answers = await this.pool.collectAnswers(scope, queryProducer, options);
+      const first = answers[0] as HeadAnswer;
+      if (answers.every(({ block }) => block.hash === first.block.hash)) return { ...first, answers };
+      // Retired holders can sign a challenge, so the hand-overs must still be those of both producers.
+      const queryCertified = async (producer: Producer) => {
+        const certified = await soleQuery(producer);
+        const conflict = answers.map((answer) => findHeadConflict(answer, certified)).find(Boolean);
+        if (conflict !== undefined) throw conflict;
+        return certified;
+      };
+      return { ...(await this.pool.runQuery(scope, queryCertified, hedgeDelayMs)), answers };
     } catch (error) {
       if (!(error instanceof VerificationError) || error.code !== "chain_mismatch") throw error;
       const lastHandover = startHead && this.chain.listHandovers(startHead.block.finality).at(-1);
       if (lastHandover !== undefined) this.reportConflict(lastHandover.finality);
       throw (this.#mismatch ??= new LostBlockError("chain_mismatch", error.message, undefined));
     }
-    const [latest] = answers
-      .filter(({ block, chain }) => !answers.some((other) => this.#isLost(block, other, chain)))
-      .sort((left, right) => right.block.height - left.block.height);
-    // A generation voids its own chain's certificate if the known hand-overs are those of a lost chain.
-    if (latest === undefined) throw this.#recordMismatch((answers[0] as HeadAnswer).block);
-    return { ...latest, replacedBlock: answers.find((answer) => answer.replacedBlock)?.replacedBlock };
   }
 
   async #queryHead(producer: Producer, head: ChainHead | undefined, challenge?: string): Promise<HeadAnswer> {
     const chain = this.chain.createFork();
-    let replacedBlock: FinalBlock | undefined;
+    let hasKnownBlock = true;
     const requestRegistry = (knownBlock?: string) => queryRegistry(producer, chain, knownBlock, challenge);
     const knownBlock = this.formatKnownBlock(head?.block ?? { height: 0, hash: hashHeader(chain.genesisHeader) });
-    const registry = await requestRegistry(knownBlock).catch(async (error: unknown) => {
+    const registry = await requestRegistry(knownBlock).catch((error: unknown) => {
       if (head === undefined || !(error instanceof RefusalError) || error.code !== "chain_mismatch") throw error;
-      if ((await this.#queryBlock(producer, head.block.height, head, chain)).hash === head.block.hash) {
-        throw new VerificationError(
-          "response_invalid",
-          `${producer.url} denied block ${head.block.height}, and proved it`,
-        );
-      }
-      replacedBlock = head.block;
+      hasKnownBlock = false;
       return requestRegistry();
     });
-    return {
-      block: new FinalBlock(registry.proof.finality),
-      generations: registry.generations,
-      registry,
-      chain,
-      replacedBlock,
-    };
+    const block = new FinalBlock(registry.proof.finality);
+    return { block, generations: registry.generations, registry, chain, producer, hasKnownBlock };
   }
 
-  /** Throws unless the chain of `latest` has the head. */
-  async #confirmHead(scope: QueryScope, latest: ChainHead, replacedBlock?: FinalBlock): Promise<void> {
-    if (this.#head === undefined) return;
-    const { block, generations } = this.#head;
-    const listMissing = (listed: ChainHead["generations"], others: ChainHead["generations"]) =>
-      listed.filter(({ number }) => !others.some((other) => other.number === number));
-    const lostGenerations = listMissing(generations, latest.generations);
-    const lastCommonHeight = findLowestLock([...lostGenerations, ...listMissing(latest.generations, generations)]);
-    let isLost = replacedBlock !== undefined || lostGenerations.length > 0 || latest.block.contradicts(block);
-    if (!isLost && isCertificateVoid(this.chain, block, latest.generations)) {
-      const current = await this.fetchBlock(scope, block.height, latest).catch((error: unknown) => {
-        if (isHistoryUnavailable(error)) return undefined;
-        throw error;
-      });
-      isLost = current?.hash !== block.hash;
+  /** Throws unless `head` is on the chain of `latest`. `isClaimed` says that two producers have accepted it as `known_block`. */
+  async #confirmHead(scope: QueryScope, head: ChainHead, latest: Ancestry, isClaimed: boolean): Promise<void> {
+    const { block } = head;
+    const hasNewGeneration = listExtraGenerations(latest.head, head).length > 0;
+    let isLost = listExtraGenerations(head, latest.head).length > 0;
+    if (block.height > latest.head.block.height) {
+      // Without a new generation, it is the block of a receipt that has arrived since the query began.
+      isLost ||= hasNewGeneration;
+    } else if (!isLost) {
+      // A producer accepts a `known_block` that it has pruned, so that claim does not count across a restore.
+      const hash =
+        latest.findHash(block.height) ??
+        (isClaimed && !hasNewGeneration
+          ? block.hash
+          : await latest.fetchHash(scope, block.height).catch((error: unknown) => {
+              if (!isHistoryUnavailable(error)) throw error;
+              return isCertificateVoid(this.chain, block, latest.head.generations) ? undefined : block.hash;
+            }));
+      isLost = hash !== block.hash;
     }
-    if (isLost) throw this.#recordMismatch(replacedBlock ?? block, lastCommonHeight);
+    if (isLost) throw this.#recordLoss(head, latest.head);
+  }
+
+  #recordLoss(lostHead: ChainHead, latest: ChainHead): LostBlockError {
+    const generations = [...listExtraGenerations(lostHead, latest), ...listExtraGenerations(latest, lostHead)];
+    const lockHeight = findLowestLock(generations);
+    // A generation whose lock covers the lost block does not explain the loss.
+    return this.#recordMismatch(lostHead.block, (lockHeight ?? 0) < lostHead.block.height ? lockHeight : undefined);
   }
 
   #recordMismatch(lostBlock: FinalBlock, lastCommonHeight?: number): LostBlockError {
@@ -401,14 +399,6 @@ function findHeadConflict(left: HeadAnswer, right: HeadAnswer): Error | undefine
   } catch (error) {
     return toError(error);
   }
-}
-
-function formatHashKey(height: number, head: ChainHead): string {
-  return `${height}-${getGenerationNumber(head)}`;
-}
-
-function createLostError(producer: Producer, height: number): ByzantineError {
-  return new ByzantineError("proof_invalid", `${producer.url} proved block ${height}, which a restore has lost`);
 }
 
 function checkHeight(producer: Producer, { height }: FinalBlock, heightMin: number): void {

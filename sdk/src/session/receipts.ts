@@ -7,7 +7,7 @@ import { attemptMax, type AttemptState } from "../format/payment-id.js";
 import type { Outcome } from "../format/receipt.js";
 import { deriveResolutionId } from "../format/reservation.js";
 import { getRecordedNonces, type Transaction } from "../format/transaction.js";
-import type { Producer } from "../transport/producer.js";
+import { type Producer, RefusalError } from "../transport/producer.js";
 import type { BatchResponse, BatchRow, ReceiptReference } from "../transport/responses.js";
 import type { ChainVerifier } from "../verification/chain-verifier.js";
 import { type FinalIds, verifyIdProof } from "../verification/id-proof.js";
@@ -32,6 +32,17 @@ export interface UsedAttempt {
   usage: FinalOutcome;
   /** For the caller. For an imported payment, it is that of the original transaction. */
   result: FinalOutcome;
+}
+
+/**
+ * A verified import has used the key, and a producer shows no applied transaction of the wallet as its original. Like any
+ * refusal, it counts once two producers have given it.
+ */
+export class ImportConflictError extends RefusalError {
+  constructor({ accountId }: PaymentKey, { sender, nonce }: NonceKey) {
+    const message = `the key was imported as nonce ${nonce} of account ${sender}, which is no payment that account ${accountId} has signed`;
+    super("idempotency_conflict", message, false);
+  }
 }
 
 const concurrentProofCountMax = 256;
@@ -113,8 +124,11 @@ export class VerifiedResponse {
           ? operation.ids.find((entry) => entry.id === id)
           : undefined;
       if (imported?.original !== undefined) {
-        const result = { ...this.extractNonceOutcome(row.original, imported.original), attempt: 0 };
-        return { state: "applied", attempt: 0, usage, result };
+        // An import may name any transaction.
+        const original = row.original && this.extractNonceOutcome(row.original, imported.original);
+        if (original === undefined || !isPaymentOf(original, accountId))
+          throw new ImportConflictError({ accountId, id }, imported.original);
+        return { state: "applied", attempt: 0, usage, result: { ...original, attempt: 0 } };
       }
       if (imported !== undefined)
         return { state: "cancelled", attempt: 0, usage, result: { ...usage, outcome: "cancelled", attempt: 0 } };
@@ -130,6 +144,11 @@ export class VerifiedResponse {
   #createError(content: string): VerificationError {
     return new VerificationError("response_invalid", `${this.producer.url} returned ${content}`);
   }
+}
+
+function isPaymentOf({ outcome, transaction: { sender, operation } }: FinalOutcome, accountId: number): boolean {
+  const isSigner = sender === accountId || listCosignatures(operation).some((entry) => entry.account_id === accountId);
+  return isSigner && getAttemptState(outcome, 0) === "applied";
 }
 
 function getAttemptState(outcome: Outcome, attempt: number): UsedAttempt["state"] {

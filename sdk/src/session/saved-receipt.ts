@@ -14,16 +14,16 @@ export async function confirmReceipt(session: Session, json: unknown): Promise<F
   const block = new FinalBlock(outcome.receipt.proof.finality);
   const scope = session.createScope();
   const head = await session.tracker.fetchHead(scope);
+  const { tracker } = session;
+  if (!tracker.hasLostGeneration(outcome) && (await tracker.fetchHash(scope, block.height)) === block.hash)
+    return outcome;
   const laterGenerations = head.generations.filter((generation) => isCertificateVoid(chain, block, [generation]));
-  const isAboveChain =
-    block.height > head.block.height && (laterGenerations.length > 0 || head.block.contradicts(block));
-  if (!isAboveChain && (await session.tracker.fetchBlock(scope, block.height)).hash === block.hash) return outcome;
   // A lost generation has taken its lock with it, and format 1 does not name its generation.
   const { generation } = outcome.transaction;
   const isGenerationKept = generation === "0" || head.generations.some(({ number }) => number === generation);
   const lockHeight = findLowestLock(laterGenerations);
   const lastCommonHeight = isGenerationKept || lockHeight === undefined ? lockHeight : 0;
-  if (lastCommonHeight === undefined) session.tracker.reportConflict(block.finality);
+  if (lastCommonHeight === undefined) tracker.reportConflict(block.finality);
   const cause =
     lastCommonHeight === undefined
       ? "No generation declares that loss"

@@ -1,4 +1,4 @@
-import { VerificationError } from "../errors.js";
+import { ignoreErrorCodes, VerificationError } from "../errors.js";
 import type { AccountMode } from "../format/account.js";
 import { formatAmount } from "../format/text.js";
 import { type BatchProgress, Deadline } from "../transport/deadline.js";
@@ -125,15 +125,27 @@ export class Session {
     timeMs: number,
   ): Promise<PaymentState[]> {
     const heightMin = (await this.tracker.fetchHead(scope, timeMs)).block.height;
-    return this.#runPagedQuery(scope, keys, offset, (producer, rows) =>
+    const states = await this.#runPagedQuery(scope, keys, offset, (producer, rows) =>
       this.#queryPayments(scope, producer, rows, heightMin),
     );
+    // Only a claim that the next attempt is pending excuses the missing receipt of a proven failure.
+    const indexes = states.flatMap(({ isUsed, used }, index) => (isUsed && used === undefined ? index : []));
+    if (indexes[0] === undefined) return states;
+    const openKeys = indexes.map((index) => keys[offset + index] as PaymentKey);
+    const secondScope = { deadlines: [new Deadline(this.pool.attemptTimeoutMs)] };
+    const secondQuery = this.pool.runSecondQuery(secondScope, (states[0] as PaymentState).producer, (other) =>
+      this.#queryPayments(secondScope, other, openKeys, heightMin),
+    );
+    const secondStates = (await ignoreErrorCodes(secondQuery, "answer_unconfirmed")) ?? [];
+    for (const [position, state] of secondStates.entries())
+      if (state.used !== undefined) states[indexes[position] as number] = state;
+    return states;
   }
 
-  /** Throws unless the receipts of `used` are on the head's chain. */
-  async acceptUsedAttempt(scope: QueryScope, producer: Producer, { usage, result }: UsedAttempt): Promise<void> {
-    await this.tracker.acceptReceipt(scope, producer, usage);
-    if (result.receipt !== usage.receipt) await this.tracker.acceptReceipt(scope, producer, result);
+  /** Throws unless the receipts of `attempts` are on the head's chain. */
+  acceptUsedAttempts(scope: QueryScope, producer: Producer, attempts: UsedAttempt[]): Promise<void> {
+    const outcomes = attempts.flatMap(({ usage, result }) => [usage, result]);
+    return this.tracker.acceptReceipts(scope, producer, outcomes);
   }
 
   #runPagedQuery<Key, Page>(
@@ -160,8 +172,8 @@ export class Session {
         ? response.extractNonceOutcome(row, keys[index] as NonceKey)
         : { status: row.status === "pending" ? "pending" : "unknown" },
     );
-    for (const status of statuses)
-      if (status.status === "final") await this.tracker.acceptReceipt(scope, producer, status);
+    const outcomes = statuses.filter((status) => status.status === "final");
+    await this.tracker.acceptReceipts(scope, producer, outcomes);
     return statuses;
   }
 
@@ -192,7 +204,8 @@ export class Session {
       if (isShown) return { producer, isUsed: status?.state !== "unused", used, isPending };
       throw new VerificationError("response_invalid", `${producer.url} did not prove the last attempt of id ${key.id}`);
     });
-    for (const { used } of states) if (used !== undefined) await this.acceptUsedAttempt(scope, producer, used);
+    const attempts = states.flatMap(({ used }) => used ?? []);
+    await this.acceptUsedAttempts(scope, producer, attempts);
     return states;
   }
 

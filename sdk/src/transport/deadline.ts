@@ -17,8 +17,8 @@ export class Deadline {
   /** The running queries that have one answer, and wait for a second. */
   readonly unconfirmedQueries = new Set<{ createUnconfirmedError(): Error }>();
 
-  /** That of another call, whose query must end before this call's query starts. */
-  blockingDeadline: Deadline | undefined;
+  /** Those of another call, whose query must end first. A reference to its deadline would retain all earlier ones. */
+  blockingQueries: Deadline["unconfirmedQueries"] | undefined;
 
   constructor(
     readonly timeoutMs: number,
@@ -53,7 +53,7 @@ export class Deadline {
 
   createTimeoutError(): Error {
     if (this.pendingError !== undefined) return this.pendingError;
-    const [query] = [...this.unconfirmedQueries, ...(this.blockingDeadline?.unconfirmedQueries ?? [])];
+    const [query] = [...this.unconfirmedQueries, ...(this.blockingQueries ?? [])];
     if (query !== undefined) return query.createUnconfirmedError();
     const detail = this.lastError === undefined ? "" : `; the last failure was: ${this.lastError.message}`;
     return new LedgerError("timeout", `no verified answer within ${this.timeoutMs} ms${detail}`, {

@@ -26,6 +26,8 @@ export interface QueryOptions<Value> {
   findConflict?: (left: Value, right: Value) => Error | undefined;
   /** Its answer needs no second one. It replaces the query if the pool has one producer, and follows an unconfirmed answer. */
   soleQuery?: Query<Value>;
+  /** `soleQuery` also decides between conflicting answers. */
+  isSoleQueryDecisive?: boolean;
 }
 
 /** A second producer has this long to confirm an answer before `soleQuery` starts. It exceeds the delay of a hedge. */
@@ -108,7 +110,7 @@ export class QueryRun<Value> {
   /** Repeats `soleQuery` at a producer that has answered, while no other confirms or contradicts it. */
   async #askSoleProducer(producer: Producer): Promise<void> {
     const { soleQuery } = this.options;
-    const isNeeded = () => this.#settlement !== undefined && !this.#isExpired() && this.#findConflict() === undefined;
+    const isNeeded = () => this.#settlement !== undefined && !this.#isExpired() && !this.#blocksSoleQuery();
     if (soleQuery === undefined || !isNeeded()) return;
     if (this.#failures.errors.size + 1 < this.pool.producerCount) await sleep(soleQueryDelayMs, 0, { ref: false });
     for (let failureCount = 0; isNeeded(); failureCount++) {
@@ -171,12 +173,16 @@ export class QueryRun<Value> {
     }
     const refusalCount = errors.filter(isPermanent).length;
     const canOthersAnswer = this.#getAnswerCount() + refusalCount < this.pool.producerCount;
-    const canAnswerAlone = this.options.soleQuery !== undefined && (refusal ?? this.#findConflict()) === undefined;
+    const canAnswerAlone = this.options.soleQuery !== undefined && refusal === undefined && !this.#blocksSoleQuery();
     if (!canOthersAnswer && !canAnswerAlone) {
       this.#settle(refusal ?? this.#createFinalError());
     } else {
       for (const deadline of this.scope.deadlines) deadline.unconfirmedQueries.add(this);
     }
+  }
+
+  #blocksSoleQuery(): boolean {
+    return this.options.isSoleQueryDecisive !== true && this.#findConflict() !== undefined;
   }
 
   /** Returns the conflict of two answers, or of a certificate with the known hand-overs. */

@@ -22,7 +22,7 @@ export function isPermanent(error: Error): error is LedgerError {
 }
 
 /** Waits with exponential backoff. */
-export function waitBeforeRetry(error: Error, failureCount: number): Promise<void> {
+export function waitBeforeRetry(error: Error | undefined, failureCount: number): Promise<void> {
   const backoffMs = Math.min(delayMinMs * 2 ** failureCount, delayMaxMs) * (0.5 + Math.random() / 2);
   return sleep(Math.max(backoffMs, Math.min(error instanceof RefusalError ? error.retryAfterMs : 0, delayMaxMs)));
 }

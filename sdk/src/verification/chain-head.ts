@@ -18,19 +18,6 @@ export class FinalBlock {
   get hash(): string {
     return (this.#hash ??= hashHeader(this.header));
   }
-
-  /** Compares the epochs and views of the certificates. The blocks of one view are on one chain. */
-  hasLaterView(other: FinalBlock): boolean {
-    const [vote, otherVote] = [this.finality.certificate.vote, other.finality.certificate.vote];
-    if (vote.epoch !== otherVote.epoch) return BigInt(vote.epoch) > BigInt(otherVote.epoch);
-    return BigInt(vote.rank.view) > BigInt(otherVote.rank.view);
-  }
-
-  /** On one chain, a height has one header, and the certificate of a later view covers every final block. */
-  contradicts(other: FinalBlock): boolean {
-    if (this.height === other.height) return this.hash !== other.hash;
-    return this.hasLaterView(other) && Number(this.finality.certificate.vote.justify_tip.height) < other.height;
-  }
 }
 
 /** A final block, with the generations of its chain. */
@@ -46,7 +33,7 @@ export function getGenerationNumber({ generations }: ChainHead): string {
 
 /**
  * Returns whether one of `generations` voids the certificate of `block`: it precedes that recovery, and the block is above
- * the lock. Such a block may have survived, but only a later certificate shows that.
+ * the lock. Such a block may have survived, and only header hashes show that.
  */
 export function isCertificateVoid(chain: ChainVerifier, block: FinalBlock, generations: Generation[]): boolean {
   return generations.some(({ number, lock_height: lockHeight, lock_header_hash: lockHash }) => {
@@ -56,12 +43,9 @@ export function isCertificateVoid(chain: ChainVerifier, block: FinalBlock, gener
   });
 }
 
-/**
- * Returns `head` without the generations of a running chain, and those whose lock is 0. The blocks that survive those keep
- * their earlier certificates, so only two producers that agree on a header tell it from a lost one.
- */
-export function omitUnlockedGenerations({ block, generations }: ChainHead): ChainHead {
-  return { block, generations: generations.filter((each) => !each.keeps_certificates && each.lock_height !== "0") };
+/** Returns the generations of `head` that `other` lacks. A block has all those of its ancestors. */
+export function listExtraGenerations(head: ChainHead, other: ChainHead): Generation[] {
+  return head.generations.filter(({ number }) => !other.generations.some((each) => each.number === number));
 }
 
 /** Returns undefined without generations. */

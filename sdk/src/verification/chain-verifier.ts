@@ -132,6 +132,11 @@ export class ChainVerifier {
     return epoch.membership;
   }
 
+  /** Returns whether the known hand-over of its epoch has `header`. */
+  hasHandover(header: Header): boolean {
+    return isDeepStrictEqual(this.#epochs[Number(header.epoch) + 1]?.baseHeader, header);
+  }
+
   /** Returns the hand-overs that lead to the epoch of a verified `proof`. */
   listHandovers(proof: FinalityProof): Handover[] {
     return this.#epochs.slice(0, Number(proof.certificate.vote.epoch) + 1).flatMap(({ handover }) => handover ?? []);

@@ -1,6 +1,6 @@
 import { hasErrorCode, LostBlockError, toError, VerificationError } from "../errors.js";
 import type { PaymentAttempt } from "../format/payment-id.js";
-import type { UsedAttempt } from "../session/receipts.js";
+import { ImportConflictError, type UsedAttempt } from "../session/receipts.js";
 import { type CallScope, type PaymentState, type Session, statusRowCountMax } from "../session/session.js";
 import type { Signer } from "../signer.js";
 import { Batcher } from "../transport/batcher.js";
@@ -112,8 +112,8 @@ export class AttemptRunner {
     const ownVersion = versions.find(({ transaction }) => transaction.signature === used.usage.transaction.signature);
     if (ownVersion === undefined) await tracker.fetchHead(scope, scope.startTimeMs);
     try {
-      if (ownVersion === undefined) await this.session.acceptUsedAttempt(scope, producer, used);
-      else tracker.acceptOwnReceipt(producer, used.usage, ownVersion);
+      if (ownVersion === undefined) await this.session.acceptUsedAttempts(scope, producer, [used]);
+      else await tracker.acceptOwnReceipt(scope, producer, used.usage, ownVersion);
     } catch (error) {
       if (!(error instanceof VerificationError)) throw error;
       pool.reportFailure(producer);
@@ -140,9 +140,9 @@ export class AttemptRunner {
       return results;
     } catch (error) {
       const remaining = lookups.slice(results.length);
-      if (!isHistoryUnavailable(error) || remaining.length === 1)
-        return [...results, ...remaining.map(() => toError(error))];
-      // One pruned receipt fails the query of its whole page.
+      const isRowError = isHistoryUnavailable(error) || error instanceof ImportConflictError;
+      if (!isRowError || remaining.length === 1) return [...results, ...remaining.map(() => toError(error))];
+      // One pruned receipt or invalid import fails the query of its whole page.
       for (const half of [remaining.splice(0, remaining.length >> 1), remaining])
         results.push(...(await this.#fetchStates(half)));
       return results;

@@ -214,6 +214,7 @@ function parseCosigner(name: string, cosigner: Partial<Cosigner>, chainId: strin
     accountId,
     signer,
     approvers: copyApprovers("request_invalid", `${name}.approvers`, approvers),
+    idempotencyKey,
     payment: { id: derivePaymentId(chainId, accountId, idempotencyKey), attempt },
   };
 }

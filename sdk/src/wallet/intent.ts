@@ -12,6 +12,7 @@ export interface CosigningParty {
   accountId: number;
   signer: Signer;
   approvers?: readonly Signer[];
+  idempotencyKey: string;
   payment: PaymentAttempt;
 }
 

@@ -1,6 +1,6 @@
 import { LedgerError, toError, VerificationError } from "../errors.js";
 import type { Transaction } from "../format/transaction.js";
-import { type UsedAttempt, VerifiedResponse } from "../session/receipts.js";
+import { ImportConflictError, type UsedAttempt, VerifiedResponse } from "../session/receipts.js";
 import { hasReceipt, type Session } from "../session/session.js";
 import { Batcher } from "../transport/batcher.js";
 import type { Deadline } from "../transport/deadline.js";
@@ -99,10 +99,16 @@ function extractReceipt(
   response: VerifiedResponse,
   row: BatchRow,
   transaction: Transaction,
-): SubmissionReceipt {
+): SubmissionReceipt | ImportConflictError {
   const { id, attempt } = transaction.payment as NonNullable<Transaction["payment"]>;
   const key = { accountId: transaction.sender, id };
-  const used = response.extractUsedAttempt(row, key, transaction);
+  let used: UsedAttempt;
+  try {
+    used = response.extractUsedAttempt(row, key, transaction);
+  } catch (error) {
+    if (error instanceof ImportConflictError) return error;
+    throw error;
+  }
   const status = response.findIdStatus(row, key);
   if (used.attempt >= attempt) return { used, isLast: status?.attempt === used.attempt && status.state === used.state };
   throw new VerificationError(

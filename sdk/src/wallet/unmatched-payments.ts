@@ -69,6 +69,26 @@ export async function fetchKeyStatuses(
   return statuses;
 }
 
+type SignerRole = "sender" | "cosigner";
+
+/** What the wallet of one signer has recorded about its key. */
+export interface KeyRecords {
+  role: SignerRole;
+  isIdUsed: boolean;
+  /** An applied one has `equal` or `different` fields. */
+  referenceRecord: "none" | "equal" | "different" | "cancelled";
+  hasTaggedRecord: boolean;
+}
+
+/** The C++ client decides likewise; see tests/vectors/unmatched_key_decisions.json. */
+export function decideUnmatchedKey({ role, isIdUsed, referenceRecord, hasTaggedRecord }: KeyRecords) {
+  if (isIdUsed) return "send";
+  if (referenceRecord === "none") return hasTaggedRecord ? "possible_duplicate" : "send";
+  // The record is no outcome of the sender's key.
+  if (role === "cosigner") return "possible_duplicate";
+  return referenceRecord === "different" ? "idempotency_conflict" : "original";
+}
+
 /** Finds the old payment of a key that the wallet's import has left unused. The wallet must have the mode `ids`. */
 export class UnmatchedPayments {
   #hasRecords: Promise<boolean> | undefined;
@@ -98,26 +118,39 @@ export class UnmatchedPayments {
     );
   }
 
-  /** Returns the result of a repeated request, or undefined if `intent` is none. */
-  async findResult(scope: CallScope, intent: Intent, id: string): Promise<FinalOutcome | LedgerError | undefined> {
+  /** Returns the result of a repeated request, or undefined if `intent` is none. `intent` has the key of this account. */
+  async findResult(
+    scope: CallScope,
+    intent: Intent,
+    id: string,
+    role: SignerRole = "sender",
+  ): Promise<FinalOutcome | LedgerError | undefined> {
     if (!(await this.#checkRecords(scope))) return undefined;
     const { idempotencyKey, operation, hasDefaultReference } = intent;
     const isTagged = ("reference" in operation && hasDefaultReference !== true) || operation.kind === "open_account";
-    const [result, equalResult] = await Promise.all([
-      this.#findRecord(scope, id, deriveReferenceId(idempotencyKey)),
-      isTagged ? this.#findRecord(scope, id, deriveTaggedId(intent)) : undefined,
+    const [byReference, byTag] = await Promise.all([
+      this.runner.fetchLastAttempt(scope, deriveReferenceId(idempotencyKey)),
+      isTagged ? this.runner.fetchLastAttempt(scope, deriveTaggedId(intent)) : undefined,
     ]);
-    const name = `idempotencyKey ${JSON.stringify(idempotencyKey)}`;
-    if (result !== undefined) {
-      if (result.outcome === "cancelled" || matchesIntent(intent, this.accountId, result.transaction)) return result;
-      return new LedgerError("idempotency_conflict", `an earlier version has paid ${name} with other fields`);
-    }
-    if (equalResult === undefined) return undefined;
-    const { outcome, transaction } = equalResult;
+    const record = (byReference ?? byTag)?.result;
+    if (record === undefined) return undefined;
+    const isCancelled = record.outcome === "cancelled";
+    const comparison = matchesIntent(intent, this.accountId, record.transaction) ? "equal" : "different";
+    const decision = decideUnmatchedKey({
+      role,
+      isIdUsed: (await this.runner.fetchLastAttempt(scope, id)) !== undefined,
+      referenceRecord: byReference === undefined ? "none" : isCancelled ? "cancelled" : comparison,
+      hasTaggedRecord: byTag !== undefined,
+    });
+    if (decision === "send") return undefined;
+    if (decision === "original") return record;
+    const name = `idempotencyKey ${JSON.stringify(idempotencyKey)} of account ${this.accountId}`;
+    if (decision === "idempotency_conflict")
+      return new LedgerError(decision, `an earlier version has paid ${name} with other fields`);
     return new LedgerError(
-      "possible_duplicate",
-      `the wallet's import found no key for an equal operation with the 16-bit tag of ${name}, which ` +
-        `${outcome === "cancelled" ? "had failed" : `was applied with nonce ${transaction.nonce ?? ""}`}. ` +
+      decision,
+      `the wallet's import found no key for ${byReference ? "an operation with the reference" : "an equal operation with the 16-bit tag"} ` +
+        `of ${name}, which ${isCancelled ? "had failed" : `was applied with nonce ${record.transaction.nonce ?? ""}`}. ` +
         `This request had no effect; if it is another obligation, give it another key`,
     );
   }

@@ -3,6 +3,7 @@ import { type FieldTypes, parsedSeparately, validateFields } from "../format/fie
 import { derivePaymentId, enableIdsId, normalizeIdempotencyKey } from "../format/payment-id.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { createImportError } from "../session/account-cache.js";
+import { ImportConflictError } from "../session/receipts.js";
 import type { AccountState, CallScope, Session, TransactionStatus } from "../session/session.js";
 import { copyApprovers, type Signer } from "../signer.js";
 import type { BatchProgress } from "../transport/deadline.js";
@@ -20,6 +21,7 @@ import {
   type SetRecoveryRequest,
   type SetSignersRequest,
 } from "./control-requests.js";
+import { CosignerKeys } from "./cosigner-keys.js";
 import {
   type AtomicTransferRequest,
   createAtomicTransfer,
@@ -105,6 +107,7 @@ export class Wallet {
   readonly #session: Session;
   readonly #runner: AttemptRunner;
   readonly #unmatchedPayments: UnmatchedPayments;
+  readonly #cosignerKeys: CosignerKeys;
   readonly #hasNoEarlierKeys: boolean;
   #enabling: Promise<unknown> | undefined;
 
@@ -116,6 +119,7 @@ export class Wallet {
     const approvers = copyApprovers("option_invalid", "options.approvers", options.approvers);
     this.#runner = new AttemptRunner(session, this.accountId, options.signer, approvers);
     this.#unmatchedPayments = new UnmatchedPayments(session, this.accountId, this.#runner);
+    this.#cosignerKeys = new CosignerKeys(session);
     this.#hasNoEarlierKeys = options.earlierKeys === "none";
   }
 
@@ -356,7 +360,14 @@ export class Wallet {
     return this.#runProcedure(scope, idempotencyKey, async (id) => {
       const earlier = await this.#unmatchedPayments.findResult(scope, intent, id);
       if (earlier !== undefined) return earlier;
-      let last = await this.#runOpenAttempt(scope, id, replacesAttempt + 1, intent);
+      const refusal = await this.#cosignerKeys.findRefusal(scope, intent);
+      // A repeat of a finished key keeps its result.
+      let last =
+        refusal === undefined
+          ? await this.#runOpenAttempt(scope, id, replacesAttempt + 1, intent)
+          : await this.#runner
+              .fetchLastAttempt(scope, id)
+              .then((used) => (used && used.state !== "failed" ? used : refusal));
       if (last instanceof LedgerError) return last;
       // An aborted attempt has another operation, so it is never repeated.
       if (retryFailed && last.state === "failed" && last.isOwn !== true && this.#hasOperation(last, intent)) {
@@ -395,6 +406,7 @@ export class Wallet {
     const id = this.#deriveId(idempotencyKey);
     const execution = this.#enableIds(scope).then((error) => error ?? procedure(id));
     const result = await scope.deadlines[0].limitPromise(execution).catch((error: unknown) => {
+      if (error instanceof ImportConflictError) return error;
       throw new UnresolvedError(idempotencyKey, toError(error));
     });
     if (result instanceof LedgerError) throw result;

@@ -65,6 +65,25 @@ void describe("the attempts of a key", { concurrency: true }, () => {
     assert.equal((await wallet.getAccount()).balanceMinorUnits, 0n);
   });
 
+  test("one URL does not hide a failure by reporting its next attempt as pending", async (context) => {
+    const wallet = await cluster.createWallet(300);
+    assert.equal(summarize(await wallet.pay(excessive)), "insufficient_funds 0");
+    let lieCount = 0;
+    const urls = await startFaultyUrls(context, cluster.listUrls()[0], {
+      urlCount: 3,
+      isAffected: ({ path }) => path.startsWith("/v1/payments/status"),
+      respond: async ({ forward }) => {
+        const response = await forward<BatchResponse>(cluster.listUrls()[0]);
+        lieCount++;
+        return { ...response, results: [{ status: "pending", resubmit: false, id_proof_index: 0 }], proofs: [] };
+      },
+    });
+    const client = cluster.createClient({ urls, attemptTimeoutMs: 30_000 });
+    const status = await client.getStatus({ sender: 300, idempotencyKey: excessive.idempotencyKey });
+    assert.ok(lieCount > 0 && status.status === "final");
+    assert.equal(status.outcome, "insufficient_funds");
+  });
+
   test("other fields need replacesAttempt, and a stale worker does not undo the correction", async () => {
     const wallet = await cluster.createWallet(20);
     await assert.rejects(wallet.pay({ ...request, replacesAttempt: 0 }), {

@@ -3,7 +3,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import type { LedgerError } from "../../src/index.js";
-import { Cluster } from "../support/cluster.js";
+import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
 const account = 5;
@@ -29,6 +29,39 @@ void test("blocks that survive a declared loss stay readable", async () => {
       ),
     ]);
     assert.deepEqual(results, ["applied", "applied", "applied"]);
+  }
+});
+
+void test("a stream continues on its next page after a generation has started", async () => {
+  await (await cluster.createWallet(7)).payBatch(createPayments(1001, 8));
+  let count = 0;
+  for await (const { outcome } of cluster.createClient().streamOutcomes({ account: 8, follow: false })) {
+    assert.equal(outcome, "applied");
+    if (++count > 1) continue;
+    await cluster.runCommand("cluster", "recover", "--declare-loss");
+    await cluster.waitForProducers();
+  }
+  assert.equal(count, 1001);
+});
+
+void test("a client continues while a generation is final before its view floor", async () => {
+  const wallet = await cluster.createWallet(9);
+  const { pid } = cluster.listNodes("producer").at(-1) ?? assert.fail();
+  // The recovery, which raises the view, follows the start only after a wait for this holder.
+  process.kill(pid, "SIGSTOP");
+  try {
+    const recovery = { isFinished: false };
+    const sendPayments = async () => {
+      for (let index = 0; !recovery.isFinished; index++) {
+        const { outcome } = await wallet.pay({ idempotencyKey: `invoice-${index}`, recipient: 6, minorUnits: 1n });
+        assert.equal(outcome, "applied");
+        assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - BigInt(index + 1));
+      }
+    };
+    const command = cluster.runCommand("cluster", "recover", "--declare-loss");
+    await Promise.all([sendPayments(), command.finally(() => (recovery.isFinished = true))]);
+  } finally {
+    process.kill(pid, "SIGCONT");
   }
 });
 

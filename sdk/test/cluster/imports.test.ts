@@ -5,7 +5,13 @@ import { enableIdsId } from "../../src/format/payment-id.js";
 import { derivePaymentId, deriveReference, type Operation, Verifier } from "../../src/index.js";
 import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
 import { startFaultyUrls } from "../support/mock-producer.js";
-import { assertPaidTotal, createTransferOperation, getResultCode, listRowCodes } from "../support/wallets.js";
+import {
+  assertPaidTotal,
+  createTransferOperation,
+  getResultCode,
+  listRowCodes,
+  unknownRecipient,
+} from "../support/wallets.js";
 
 const request = { idempotencyKey: "invoice-1", recipient: 1, minorUnits: 1n };
 const beginImportId = "00".repeat(28);
@@ -28,11 +34,11 @@ void describe("a wallet of an earlier version", { concurrency: true }, () => {
     cluster.sendTransactions(account, [{ id: beginImportId, operation: { kind: "begin_import" } }]);
 
   /** `nonces` has the original of each key, or undefined for one that is given up. */
-  async function finishImport(account: number, nonces: Record<string, string | undefined>) {
+  async function finishImport(account: number, nonces: Record<string, string | undefined>, sender = account) {
     const { chainId } = cluster.createClient();
     const ids = Object.entries(nonces).map(([key, nonce]) => ({
       id: derivePaymentId(chainId, account, key),
-      original: nonce === undefined ? undefined : { sender: account, nonce },
+      original: nonce === undefined ? undefined : { sender, nonce },
     }));
     await cluster.sendTransactions(account, [{ id: importIdsId, operation: { kind: "import_ids", ids } }]);
     await cluster.sendTransactions(account, [{ id: enableIdsId, operation: { kind: "enable_ids" } }]);
@@ -108,6 +114,52 @@ void describe("a wallet of an earlier version", { concurrency: true }, () => {
       const wallet = await cluster.createWallet(30, cluster.createClient({ urls }));
       assert.equal((await wallet.pay(request)).transaction.nonce, "0");
     }
+  });
+
+  test("does not count an imported original that another wallet signed, or that failed", async () => {
+    await sendOldPayment(60, 0n);
+    const operation: Operation = {
+      kind: "transfer",
+      recipient: unknownRecipient,
+      amount: "1",
+      reference: "00".repeat(16),
+    };
+    await cluster.sendTransactions(62, [{ nonce: 0n, operation, isFormat1: true }]);
+    for (const [account, sender] of [
+      [61, 60],
+      [62, 62],
+    ] as const) {
+      await beginImport(account);
+      await finishImport(account, { "invoice-1": "0" }, sender);
+      const wallet = await cluster.createWallet(account, cluster.createClient({ timeoutMs: 60_000 }));
+      await assert.rejects(wallet.getStatus("invoice-1"), { code: "idempotency_conflict" });
+      const rows = await wallet.payBatch([request, { ...request, idempotencyKey: "invoice-2" }]);
+      assert.deepEqual(listRowCodes(rows), ["idempotency_conflict", "applied"]);
+      assert.equal(rows[0]?.status, "refused");
+    }
+  });
+
+  test("checks a cosigner's key against its unmatched payments", async () => {
+    const leg = { sender: 70, recipient: 1, minorUnits: 1n };
+    const operation: Operation = {
+      kind: "atomic_transfer",
+      legs: [{ sender: 70, recipient: 1, amount: "1" }],
+      reference: deriveReference("quote-7"),
+      cosignatures: [],
+    };
+    await cluster.sendTransactions(70, [{ nonce: 0n, operation, isFormat1: true }]);
+    const wallet = await cluster.createWallet(71, undefined, { earlierKeys: "none" });
+    const sendExchange = async (idempotencyKey: string, cosignerKey: string) =>
+      wallet.payAtomically({ idempotencyKey, legs: [leg], cosigners: [await cluster.createCosigner(70, cosignerKey)] });
+    await assert.rejects(sendExchange("exchange", "quote-7"), expectedRefusal);
+    const importArguments = ["wallet", "import", "--wallet", "70"];
+    const { unmatched_digest: digest } = await cluster.runCommand(...importArguments, "--dry-run");
+    await cluster.runCommand(...importArguments, "--accept-unmatched", String(digest));
+
+    await assert.rejects(sendExchange("exchange", "quote-7"), { name: "LedgerError", code: "possible_duplicate" });
+    const { outcome, height } = await sendExchange("exchange", "quote-8");
+    assert.deepEqual([outcome, (await sendExchange("exchange", "quote-7")).height], ["applied", height]);
+    await assertPaidTotal(await cluster.createWallet(70), 2n);
   });
 
   test('switches to ids once with earlierKeys: "none", in racing workers', async () => {

@@ -65,6 +65,11 @@ void describe("a payment that a restore of the cluster lost, and that a URL repl
     for (const sender of [10, ...payingAccounts])
       await client.getStatus({ sender, idempotencyKey: request.idempotencyKey });
     lostHeight = (await client.getRegistry()).height;
+    // The client asks for no header whose hash it knows.
+    for (let height = lostPayment.height; height <= lostHeight; height++) {
+      const path = `/v1/headers?from_height=${height}`;
+      lostResponses.set(path, await cluster.fetchJson(path));
+    }
     lostResponses.set("/v1/registry", registry);
     lostResponses.set("/v1/registry&challenge", certifiedRegistry);
     for (const cleanup of cleanups) cleanup();

@@ -2,11 +2,12 @@ import assert from "node:assert/strict";
 import { cpSync, readdirSync, renameSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import type { FinalOutcome, Wallet } from "../../src/index.js";
 import type { BatchResponse } from "../../src/transport/responses.js";
-import { Cluster, waitUntil } from "../support/cluster.js";
-import { startFaultyUrls, startMockProducer } from "../support/mock-producer.js";
+import { Cluster, testTimeoutMs, waitUntil } from "../support/cluster.js";
+import { createProblem, type MockRequest, startFaultyUrls, startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal, createTransferOperation, getResultCode, readStream } from "../support/wallets.js";
 
 const createRequest = (idempotencyKey: string) => ({ idempotencyKey, recipient: 1, minorUnits: 1n });
@@ -22,6 +23,11 @@ void describe("after a rollback of every disk, which no generation declares", ()
   let lostPayment: FinalOutcome;
   let lostCursor: string;
   let lostStatus: BatchResponse;
+  /** It has seen a block of a later view than the chain has after the rollback. */
+  let laterViewWallet: Wallet;
+  let laterViewPayment: FinalOutcome;
+  /** Its only URL never refuses a `known_block`. */
+  let unwarnedWallet: Wallet;
 
   const imageDirectory = join(cluster.rootDirectory, "image");
 
@@ -68,6 +74,14 @@ void describe("after a rollback of every disk, which no generation declares", ()
     await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
     lostStatus = await cluster.fetchJson("/v1/transactions/status", { transactions: [{ sender: 3, nonce: "0" }] });
     lostCursor = (await readStream(cluster.createClient(), { account: 12 }))[0]?.cursor ?? assert.fail();
+    const unwarningUrl = await startMockProducer({ after: (cleanup) => cleanups.push(cleanup) }, ({ path, forward }) =>
+      forward(cluster.listUrls()[0], path.replace(/known_block=[^&]*&?/, "")),
+    );
+    unwarnedWallet = await cluster.createWallet(14, cluster.createClient({ urls: [unwarningUrl] }));
+    await unwarnedWallet.pay(createRequest("lost"));
+    for (let count = 0; count < 4; count++) await modifyStoppedCluster(() => undefined);
+    laterViewWallet = await cluster.createWallet(15, cluster.createClient({ timeoutMs: 60_000 }));
+    laterViewPayment = await laterViewWallet.pay(createRequest("lost"));
     await modifyStoppedCluster(restoreImages);
   });
   after(async () => {
@@ -101,6 +115,60 @@ void describe("after a rollback of every disk, which no generation declares", ()
     await assertPaidTotal(await cluster.createWallet(11), 0n);
   });
 
+  test("a client stops although its lost block has the later view, or its URL ignores the known block", async (context) => {
+    await cluster.advanceChain(laterViewPayment.height + 5);
+    const { proof } = await cluster.createClient().getRegistry();
+    const views = [laterViewPayment.receipt.proof, proof].map(({ finality }) => finality.certificate.vote.rank.view);
+    context.diagnostic(`the views of the lost block and of the current one are ${views.join(" and ")}`);
+    for (const wallet of [unwarnedWallet, laterViewWallet])
+      await assert.rejects(wallet.getAccount(), { code: "chain_mismatch" });
+  });
+
+  /** Has the lost receipt and its header. */
+  function replayLostBlock({ path, forward }: MockRequest) {
+    const { finality } = lostStatus.proofs[0] ?? assert.fail();
+    if (path.startsWith(`/v1/headers?from_height=${finality.headers[0]?.height}&`)) return finality;
+    return path.startsWith("/v1/transactions") ? lostStatus : forward(cluster.listUrls()[0]);
+  }
+
+  test("no URL can replay a lost receipt to a new client", async (context) => {
+    const fetchStatus = (urls: string[], timeoutMs: number) =>
+      getResultCode(cluster.createClient({ urls, timeoutMs }).getStatus({ sender: 3, nonce: 0n }));
+    const isAffected = ({ path }: MockRequest) => /^\/v1\/(transactions|headers)/.test(path);
+    for (const urlCount of [2, 3]) {
+      const urls = await startFaultyUrls(context, cluster.listUrls()[0], {
+        urlCount,
+        isAffected,
+        respond: replayLostBlock,
+      });
+      assert.equal(await fetchStatus(urls, testTimeoutMs), "unknown");
+    }
+    assert.equal(await fetchStatus([await startMockProducer(context, replayLostBlock)], 3000), "timeout");
+  });
+
+  test("of two URLs that disagree about an old header, the one that links it to the head counts", async (context) => {
+    await cluster.advanceChain(Number(lostStatus.proofs[0]?.finality.headers[0]?.height) + 130);
+    const urls = [await startMockProducer(context, replayLostBlock), cluster.listUrls()[0]];
+    assert.equal(await getResultCode(cluster.createClient({ urls }).getStatus({ sender: 3, nonce: 0n })), "unknown");
+  });
+
+  test("two nodes that have missed the rollback do not confirm each other's lost header", async (context) => {
+    let hasReplayed = false;
+    const startStaleUrl = () =>
+      startMockProducer(context, (request) => {
+        hasReplayed ||= request.path.startsWith("/v1/transactions");
+        return request.path.startsWith("/v1/registry") ? createProblem("not_ready") : replayLostBlock(request);
+      });
+    const startSlowUrl = () =>
+      startMockProducer(context, async ({ path, forward }) => {
+        if (path.startsWith("/v1/transactions") && !hasReplayed) return createProblem("not_ready");
+        if (path.startsWith("/v1/headers")) await sleep(1000);
+        return forward(cluster.listUrls()[0]);
+      });
+    const urls = await Promise.all([startStaleUrl(), startStaleUrl(), startSlowUrl(), startSlowUrl()]);
+    assert.equal(await getResultCode(cluster.createClient({ urls }).getStatus({ sender: 3, nonce: 0n })), "unknown");
+  });
+
   test("a new client confirms neither a lost cursor nor a lost receipt", async () => {
     const client = cluster.createClient();
     await assert.rejects(readStream(client, { account: 12, cursor: lostCursor }), { code: "cursor_invalid" });
@@ -129,11 +197,7 @@ void describe("after a rollback of every disk, which no generation declares", ()
   });
 
   test("nor can the only URL whose headers do not lead from it to the generation", async (context) => {
-    const { finality } = lostStatus.proofs[0] ?? assert.fail();
-    const url = await startMockProducer(context, ({ path, forward }) => {
-      if (path.startsWith(`/v1/headers?from_height=${finality.headers[0]?.height}&`)) return finality;
-      return path.startsWith("/v1/transactions") ? lostStatus : forward(cluster.listUrls()[0]);
-    });
+    const url = await startMockProducer(context, replayLostBlock);
     const client = cluster.createClient({ urls: [url], timeoutMs: 3000 });
     await assert.rejects(client.getStatus({ sender: 3, nonce: 0n }), { code: "timeout", message: /restore has lost/ });
   });

@@ -13,6 +13,7 @@ export interface Mutation {
 type Row = [module: string, original: string, replacement: string, testFile: string];
 
 const tracker = "session/chain-tracker";
+const ancestry = "session/ancestry";
 const certificate = "verification/read-certificate";
 const rows: Record<string, Row> = {
   "id proof: base hash without a section": ["verification/id-proof", "sections.length === 0", "false", "vectors"],
@@ -41,20 +42,12 @@ const rows: Record<string, Row> = {
     "false",
     "read-certificate",
   ],
-  "declared loss: descendants of one producer": [
-    tracker,
-    "headers[0]?.parent_hash !== last.hash",
-    "false",
-    "cluster/rollback",
-  ],
+  "ancestry: parent of a link": [ancestry, "headers[0]?.parent_hash !== last.hash", "false", "cluster/rollback"],
+  "ancestry: header of two producers": [ancestry, "answerCount: 2", "answerCount: 1", "cluster/rollback"],
+  "ancestry: read barrier": [ancestry, "await this.#passBarrier(producer);", "", "cluster/rollback"],
+  "ancestry: hash of the block": [tracker, "if (!isCurrent)", "if (false)", "cluster/rollback"],
   "head: hand-overs of both answers": [tracker, "return toError(error)", "return undefined", "cluster/epochs"],
-  "hand-over: lost one is not learned": [tracker, "this.#isLost(block, this.getHead())", "false", "cluster/epochs"],
-  "declared loss: header of two producers": [
-    tracker,
-    "this.#fetchConfirmedHash(scope, block.height)",
-    "block.hash",
-    "cluster/rollback",
-  ],
+  "hand-over: lost one is not learned": [tracker, "this.chain.hasHandover(block.header)", "true", "cluster/epochs"],
   "statement: heights of the summary": [
     "history/balances",
     "actual === expected",
@@ -62,10 +55,10 @@ const rows: Record<string, Row> = {
     "cluster/entry-count-bypass",
   ],
   "query: second answer": ["transport/query-run", "Math.min(options.answerCount,", "Math.min(1,", "cluster/omissions"],
-  "head: certificate before a generation": [
-    "verification/chain-head",
-    "return !isLocked &&",
-    "return false &&",
+  "head: certificate for two different blocks": [
+    tracker,
+    "block.hash === first.block.hash",
+    "true",
     "cluster/lost-receipts",
   ],
   "head: lost block stops the client": [tracker, "if (isLost)", "if (false)", "cluster/cluster-restore"],
@@ -130,7 +123,7 @@ const rows: Record<string, Row> = {
     "let isConfirmed = true",
     "cluster/cluster-restore",
   ],
-  "cursor: hash": ["history/cursor", ".hash.startsWith(hashPrefix)", ".height > 0", "cluster/streams"],
+  "cursor: hash": ["history/cursor", "?.startsWith(hashPrefix) === true", " !== undefined", "cluster/streams"],
   "stream: outcome count": [
     "history/page-reader",
     "comparePositions(entry, position) !== 0",
