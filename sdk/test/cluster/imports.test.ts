@@ -4,6 +4,7 @@ import { after, before, describe, test } from "node:test";
 import { enableIdsId } from "../../src/format/payment-id.js";
 import { derivePaymentId, deriveReference, type Operation, Verifier } from "../../src/index.js";
 import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import { startFaultyUrls } from "../support/mock-producer.js";
 import {
   assertPaidTotal,
@@ -160,6 +161,14 @@ void describe("a wallet of an earlier version", { concurrency: true }, () => {
     const { outcome, height } = await sendExchange("exchange", "quote-8");
     assert.deepEqual([outcome, (await sendExchange("exchange", "quote-7")).height], ["applied", height]);
     await assertPaidTotal(await cluster.createWallet(70), 2n);
+
+    const scopedWallet = await cluster.createWallet(71, await cluster.createScopedClient(71));
+    const cosigners = [await cluster.createCosigner(70, "quote-7")];
+    const legs = [{ ...leg, currency: "USD" }];
+    const code = await getResultCode(scopedWallet.payAtomically({ idempotencyKey: "scoped", legs, cosigners }));
+    expectKnownFailure("a token that cannot read a cosigner's account cannot check its key", () => {
+      assert.notEqual(code, "applied");
+    });
   });
 
   test('switches to ids once with earlierKeys: "none", in racing workers', async () => {

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { FinalOutcome, Wallet } from "../../src/index.js";
 import type { BatchResponse } from "../../src/transport/responses.js";
 import { Cluster, testTimeoutMs, waitUntil } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import { createProblem, type MockRequest, startFaultyUrls, startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal, createTransferOperation, getResultCode, readStream } from "../support/wallets.js";
 
@@ -150,6 +151,15 @@ void describe("after a rollback of every disk, which no generation declares", ()
     await cluster.advanceChain(Number(lostStatus.proofs[0]?.finality.headers[0]?.height) + 130);
     const urls = [await startMockProducer(context, replayLostBlock), cluster.listUrls()[0]];
     assert.equal(await getResultCode(cluster.createClient({ urls }).getStatus({ sender: 3, nonce: 0n })), "unknown");
+  });
+
+  test("the only URL cannot replay a lost receipt that is over 128 blocks old", async (context) => {
+    await cluster.advanceChain(Number(lostStatus.proofs[0]?.finality.headers[0]?.height) + 130);
+    const urls = [await startMockProducer(context, replayLostBlock)];
+    const code = await getResultCode(cluster.createClient({ urls }).getStatus({ sender: 3, nonce: 0n }));
+    expectKnownFailure("one URL links no old block whose certificate no generation voids", () => {
+      assert.notEqual(code, "applied");
+    });
   });
 
   test("two nodes that have missed the rollback do not confirm each other's lost header", async (context) => {
