@@ -104,8 +104,10 @@ export class Ancestry {
       const hash = this.findHash(height) ?? (await this.#batcher.processItem(height));
       if (!(hash instanceof Error)) return hash;
       this.pool.checkOpen();
-      if (isPermanent(hash) || scope.deadlines.every((deadline) => deadline.isExpired())) throw hash;
+      if (isPermanent(hash)) throw hash;
       for (const deadline of scope.deadlines) deadline.lastError = hash;
+      if (scope.deadlines.every((deadline) => deadline.isExpired()))
+        throw hash instanceof LostProofError ? (scope.deadlines[0] as Deadline).createTimeoutError() : hash;
       await waitBeforeRetry(hash, failureCount);
     }
   }
