@@ -90,7 +90,7 @@ export async function queryOutcomePage(
     if (hashPrefixes.has(entry.height)) continue;
     hashPrefixes.set(entry.height, new FinalBlock(outcome.receipt.proof.finality).hash.slice(0, hashPrefixLength));
   }
-  await session.tracker.acceptReceipts(scope, producer, outcomes);
+  await session.tracker.acceptReceipts(producer, outcomes);
   return { ...page, hashPrefixes };
 }
 

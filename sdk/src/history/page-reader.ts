@@ -157,7 +157,7 @@ export class PageReader {
     const lastHeight = Math.min(heightMax, firstHeight + headerCountMax - 1);
     return pool.runQuery(scope, async (producer) => {
       const finality = await tracker.fetchHeaders(producer, firstHeight, lastHeight);
-      return tracker.acceptHeaders(scope, producer, finality, lastHeight - firstHeight + 1);
+      return tracker.acceptHeaders(producer, finality, lastHeight - firstHeight + 1);
     });
   }
 }

@@ -143,9 +143,9 @@ export class ChainTracker {
   }
 
   /** Throws unless the first header of the verified `finality` is the head or its ancestor. */
-  async acceptBlock(scope: QueryScope, producer: Producer, finality: FinalityProof): Promise<void> {
+  async acceptBlock(producer: Producer, finality: FinalityProof): Promise<void> {
     const block = new FinalBlock(finality);
-    if (block.height > this.getHead().block.height && block.height > (await this.fetchHead(scope)).block.height)
+    if (block.height > this.getHead().block.height && block.height > (await this.#renewHead()).block.height)
       throw new VerificationError(
         "proof_invalid",
         `${producer.url} proved block ${block.height} above the current one`,
@@ -165,32 +165,27 @@ export class ChainTracker {
   }
 
   /** The same for the first `headerCount` headers, which it returns. */
-  async acceptHeaders(
-    scope: QueryScope,
-    producer: Producer,
-    finality: FinalityProof,
-    headerCount: number,
-  ): Promise<Header[]> {
+  async acceptHeaders(producer: Producer, finality: FinalityProof, headerCount: number): Promise<Header[]> {
     const headers = finality.headers.slice(0, headerCount);
     // The last header's hash covers the others.
-    await this.acceptBlock(scope, producer, { ...finality, headers: finality.headers.slice(headers.length - 1) });
+    await this.acceptBlock(producer, { ...finality, headers: finality.headers.slice(headers.length - 1) });
     this.#getAncestry().addHeaders(headers);
     return headers;
   }
 
   /** The same for the proof of a state, which must not be below `heightMin` either. */
-  async acceptState(scope: QueryScope, producer: Producer, finality: FinalityProof, heightMin: number): Promise<void> {
-    await this.acceptBlock(scope, producer, finality);
+  async acceptState(producer: Producer, finality: FinalityProof, heightMin: number): Promise<void> {
+    await this.acceptBlock(producer, finality);
     checkHeight(producer, new FinalBlock(finality), heightMin);
   }
 
   /** The same for receipts, which share their header queries. It needs a head that was fetched since the start of the call. */
-  async acceptReceipts(scope: QueryScope, producer: Producer, outcomes: FinalOutcome[]): Promise<void> {
-    if (outcomes.some(({ height }) => height > this.getHead().block.height)) await this.fetchHead(scope);
+  async acceptReceipts(producer: Producer, outcomes: FinalOutcome[]): Promise<void> {
+    if (outcomes.some(({ height }) => height > this.getHead().block.height)) await this.#renewHead();
     const lostOutcome = outcomes.find((outcome) => this.hasLostGeneration(outcome));
     if (lostOutcome !== undefined) throw new LostProofError(producer, lostOutcome.height);
     const proofs = new Set(outcomes.map(({ receipt }) => receipt.proof.finality));
-    await Promise.all([...proofs].map((finality) => this.acceptBlock(scope, producer, finality)));
+    await Promise.all([...proofs].map((finality) => this.acceptBlock(producer, finality)));
   }
 
   /** Returns whether the head's chain never had the generation that the transaction names, or has ended it below its block. */
@@ -202,24 +197,29 @@ export class ChainTracker {
   }
 
   /** A block with a transaction that this process has signed is later than the signature, so it is a fresh head itself. */
-  async acceptOwnReceipt(
-    scope: QueryScope,
-    producer: Producer,
-    outcome: FinalOutcome,
-    signingTime: SigningTime,
-  ): Promise<void> {
+  async acceptOwnReceipt(producer: Producer, outcome: FinalOutcome, signingTime: SigningTime): Promise<void> {
     const block = new FinalBlock(outcome.receipt.proof.finality);
     const ancestry = this.#getAncestry();
     const { head } = ancestry;
     const hasOtherHash = (ancestry.findHash(block.height) ?? block.hash) !== block.hash;
     if (hasOtherHash || outcome.receipt.transaction.generation !== getGenerationNumber(head)) {
       // A restore since the signature may have lost the block, or the head.
-      await this.fetchHead(scope);
-      return this.acceptReceipts(scope, producer, [outcome]);
+      await this.#renewHead();
+      return this.acceptReceipts(producer, [outcome]);
     }
     if (block.height <= signingTime.block.height) throw this.#recordMismatch(signingTime.block);
     if (block.height > head.block.height) ancestry.advanceHead({ ...head, block });
     this.#currentTimeMs = Math.max(this.#currentTimeMs, signingTime.timeMs);
+  }
+
+  /** It has its own deadline, because the attempt that needs it may be a hedge whose call has ended. */
+  async #renewHead(): Promise<ChainHead> {
+    try {
+      return await this.fetchHead({ deadlines: [new Deadline(2 * this.pool.attemptTimeoutMs)] });
+    } catch (error) {
+      if (!hasErrorCode(error, "timeout", "answer_unconfirmed")) throw error;
+      throw new VerificationError("proof_invalid", `no current head confirms the proof: ${error.message}`);
+    }
   }
 
   /** Returns a verified proof whose headers start at `firstHeight`, and may end before or after `lastHeight`. */

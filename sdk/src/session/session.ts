@@ -82,7 +82,7 @@ export class Session {
       if (account.accountId !== accountId) {
         throw new VerificationError("proof_invalid", `${producer.url} did not prove account ${accountId}`);
       }
-      await this.tracker.acceptState(scope, producer, account.proof.finality, heightMin);
+      await this.tracker.acceptState(producer, account.proof.finality, heightMin);
       const pendingBalance = formatAmount(BigInt(report.pending.balance), getDecimalCount(this.chain, currency));
       return { ...account, pendingBalance };
     };
@@ -102,11 +102,11 @@ export class Session {
         async (target, rows) => ({
           producer: target,
           page: rows,
-          statuses: await this.#queryNonces(pageScope, target, rows),
+          statuses: await this.#queryNonces(target, rows),
         }),
       );
       const openKeys = page.filter((_, index) => statuses[index]?.status !== "final");
-      const querySecond = (other: Producer) => this.#queryNonces(pageScope, other, openKeys);
+      const querySecond = (other: Producer) => this.#queryNonces(other, openKeys);
       const secondStatuses =
         openKeys.length === 0 ? [] : await this.pool.runSecondQuery(pageScope, producer, querySecond);
       for (const status of statuses) {
@@ -126,7 +126,7 @@ export class Session {
   ): Promise<PaymentState[]> {
     const heightMin = (await this.tracker.fetchHead(scope, timeMs)).block.height;
     const states = await this.#runPagedQuery(scope, keys, offset, (producer, rows) =>
-      this.#queryPayments(scope, producer, rows, heightMin),
+      this.#queryPayments(producer, rows, heightMin),
     );
     // Only a claim that the next attempt is pending excuses the missing receipt of a proven failure.
     const indexes = states.flatMap(({ isUsed, used }, index) => (isUsed && used === undefined ? index : []));
@@ -134,7 +134,7 @@ export class Session {
     const openKeys = indexes.map((index) => keys[offset + index] as PaymentKey);
     const secondScope = { deadlines: [new Deadline(this.pool.attemptTimeoutMs)] };
     const secondQuery = this.pool.runSecondQuery(secondScope, (states[0] as PaymentState).producer, (other) =>
-      this.#queryPayments(secondScope, other, openKeys, heightMin),
+      this.#queryPayments(other, openKeys, heightMin),
     );
     const secondStates = (await ignoreErrorCodes(secondQuery, "answer_unconfirmed")) ?? [];
     for (const [position, state] of secondStates.entries())
@@ -143,9 +143,9 @@ export class Session {
   }
 
   /** Throws unless the receipts of `attempts` are on the head's chain. */
-  acceptUsedAttempts(scope: QueryScope, producer: Producer, attempts: UsedAttempt[]): Promise<void> {
+  acceptUsedAttempts(producer: Producer, attempts: UsedAttempt[]): Promise<void> {
     const outcomes = attempts.flatMap(({ usage, result }) => [usage, result]);
-    return this.tracker.acceptReceipts(scope, producer, outcomes);
+    return this.tracker.acceptReceipts(producer, outcomes);
   }
 
   #runPagedQuery<Key, Page>(
@@ -159,7 +159,7 @@ export class Session {
     );
   }
 
-  async #queryNonces(scope: QueryScope, producer: Producer, keys: NonceKey[]): Promise<TransactionStatus[]> {
+  async #queryNonces(producer: Producer, keys: NonceKey[]): Promise<TransactionStatus[]> {
     const request = { path: "/v1/transactions/status", body: { transactions: keys }, response: batchResponse };
     const response = await VerifiedResponse.verifyProofs(
       this.chain,
@@ -173,16 +173,11 @@ export class Session {
         : { status: row.status === "pending" ? "pending" : "unknown" },
     );
     const outcomes = statuses.filter((status) => status.status === "final");
-    await this.tracker.acceptReceipts(scope, producer, outcomes);
+    await this.tracker.acceptReceipts(producer, outcomes);
     return statuses;
   }
 
-  async #queryPayments(
-    scope: QueryScope,
-    producer: Producer,
-    keys: PaymentKey[],
-    heightMin: number,
-  ): Promise<PaymentState[]> {
+  async #queryPayments(producer: Producer, keys: PaymentKey[], heightMin: number): Promise<PaymentState[]> {
     const json = await producer.sendRequest({
       path: "/v1/payments/status",
       query: { proof: "true" },
@@ -190,8 +185,7 @@ export class Session {
       response: batchResponse,
     });
     const response = await VerifiedResponse.verifyProofs(this.chain, producer, json, keys.length);
-    for (const { proof } of response.idProofs)
-      await this.tracker.acceptState(scope, producer, proof.finality, heightMin);
+    for (const { proof } of response.idProofs) await this.tracker.acceptState(producer, proof.finality, heightMin);
     const states = response.rows.map((row, index) => {
       const key = keys[index] as PaymentKey;
       const used = hasReceipt(row) ? response.extractUsedAttempt(row, key) : undefined;
@@ -205,7 +199,7 @@ export class Session {
       throw new VerificationError("response_invalid", `${producer.url} did not prove the last attempt of id ${key.id}`);
     });
     const attempts = states.flatMap(({ used }) => used ?? []);
-    await this.acceptUsedAttempts(scope, producer, attempts);
+    await this.acceptUsedAttempts(producer, attempts);
     return states;
   }
 

@@ -112,8 +112,8 @@ export class AttemptRunner {
     const ownVersion = versions.find(({ transaction }) => transaction.signature === used.usage.transaction.signature);
     if (ownVersion === undefined) await tracker.fetchHead(scope, scope.startTimeMs);
     try {
-      if (ownVersion === undefined) await this.session.acceptUsedAttempts(scope, producer, [used]);
-      else await tracker.acceptOwnReceipt(scope, producer, used.usage, ownVersion);
+      if (ownVersion === undefined) await this.session.acceptUsedAttempts(producer, [used]);
+      else await tracker.acceptOwnReceipt(producer, used.usage, ownVersion);
     } catch (error) {
       if (!(error instanceof VerificationError)) throw error;
       pool.reportFailure(producer);
