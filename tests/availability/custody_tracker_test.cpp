@@ -37,6 +37,25 @@ class CustodyTrackerTest : public testing::Test {
   CustodyTracker tracker{context, tree};
 };
 
+TEST_F(CustodyTrackerTest, ChangeOnADroppedForkDelaysNoReadAfterItsEpoch) {
+  const Transaction change{.operation = ChangeMembership()};
+  const OrderedBlockPtr block =
+      create_block(get_key(2), 0, std::vector{seal_batch(chain.get_context().chain_id, key, {}, {change})});
+  tree.add_data(block);
+  tree.select_tip(block->block->get_key());
+  for (Height height = 1; height <= 3; ++height) tree.mark_durable(tree.get_key(height));
+  tracker.start_attesting();
+  tracker.update();
+  ASSERT_EQ(tracker.get_change_height(), 3U);
+
+  // A reader that is still in the previous epoch must wait for its last block.
+  auto next_chain = std::make_shared<ChainContext>(chain.get_context());
+  next_chain->base_header.height = 1;
+  context.chain = next_chain;
+  tracker.start_epoch();
+  EXPECT_EQ(tracker.get_change_height(), 1U);
+}
+
 TEST_F(CustodyTrackerTest, AttestsOnlyWhenTheBlockAndAllAncestorsAreDurable) {
   tracker.start_attesting();
   receive_two_attestations(2);

@@ -20,6 +20,8 @@ void CustodyTracker::set_holder_generation(uint32_t holder_index, uint64_t gener
 void CustodyTracker::start_epoch() {
   for (AttestedChain& chain : attested_chains_) chain.clear();
   certificates_.clear();
+  // A change above the epoch's last block was on a dropped fork.
+  change_height_ = std::min(change_height_, context_.chain->base_header.height);
 }
 
 void CustodyTracker::update() {
