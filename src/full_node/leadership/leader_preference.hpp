@@ -18,8 +18,8 @@ struct LeaderPreference {
   std::map<uint32_t, Duration> predicted_latencies;
   /// The base round trip within which this producer reaches two-thirds of the candidates.
   Duration round_trip{};
-  /// True while this producer cannot build on the final block. It then leads only if no other candidate can.
-  bool is_catching_up = false;
+  /// True while this producer is catching up, or reaches no prover. It then leads only if no other candidate can.
+  bool is_unable_to_lead = false;
 };
 
 }  // namespace proofledger

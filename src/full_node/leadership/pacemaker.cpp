@@ -69,7 +69,7 @@ Pacemaker::Pacemaker(ConsensusContext& context, const SigningKey& identity_key)
 void Pacemaker::inherit_state(const Pacemaker& previous) {
   is_starting_ = previous.is_starting_;
   is_draining_ = previous.is_draining_;
-  preference_.is_catching_up = previous.preference_.is_catching_up;
+  preference_.is_unable_to_lead = previous.preference_.is_unable_to_lead;
   silence_timeout_ = previous.silence_timeout_;
   // Not progress_timeout_: validators that ended an outage in the last block cannot vote in the implicit view.
   replacement_interval_ = previous.replacement_interval_;
@@ -218,7 +218,7 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
     return Suspicion{"the leader has restarted"};
   }
   if (!can_lead(leader) && can_lead(context_.chain.get_leader(find_next_live_view()))) {
-    return Suspicion{"the leader is stopping or catching up"};
+    return Suspicion{"the leader is stopping or unable to lead"};
   }
   if (now < reported_reason_end_ && now >= view_time_ + view_duration_min) {
     if (reported_reason_end_ == TimePoint::max()) return Suspicion{reported_reason_, nullptr, true};

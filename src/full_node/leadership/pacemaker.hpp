@@ -58,8 +58,8 @@ class Pacemaker {
   const std::vector<ViewRequest>& get_view_requests() const { return view_requests_; }
   const std::optional<ViewRequest>& get_own_request() const { return own_request_; }
   View get_refused_view() const { return refused_view_; }
-  /// Returns true if this producer is stopping or catching up.
-  bool is_draining() const { return is_draining_ || preference_.is_catching_up; }
+  /// Returns true if this producer is stopping or unable to lead.
+  bool is_draining() const { return is_draining_ || preference_.is_unable_to_lead; }
   /// Gives up the current view, if this producer leads it, and all later ones.
   void start_draining() { is_draining_ = true; }
   void set_preference(LeaderPreference preference);

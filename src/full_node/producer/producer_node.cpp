@@ -177,7 +177,7 @@ void ProducerNode::monitor_degradation() {
   for (const uint32_t index : sequencer_.list_withholders()) {
     if (std::ranges::count(preference.skipped_indexes, index) == 0) preference.skipped_indexes.push_back(index);
   }
-  preference.is_catching_up = replica_.is_committing_old_blocks();
+  preference.is_unable_to_lead = replica_.is_committing_old_blocks() || proving_.is_cut_off_from_provers();
   preference.round_trip = sequencer_.get_delay_meter().get_usual_base_round_trip();
   consensus_->set_leader_preference(std::move(preference));
 }

@@ -54,6 +54,13 @@ void ProvingService::note_progress() {
 void ProvingService::handle_tick() {
   provers_.handle_tick();
   table_.handle_tick();
+  const HolderContext& holder = context_.holder;
+  const auto offers_provers = [&](uint32_t index) {
+    return index != holder.self_index && holder.peers.is_live(index) &&
+           holder.peers.get_status(index).prover_thread_count > 0;
+  };
+  if (provers_.count_connected_threads() > 0 || std::ranges::none_of(holder.chain->leader_candidates, offers_provers))
+    connected_time_ = holder.get_time();
   proofs_.evict_fork_proofs([this](const BlockKey& key) { return context_.pipeline.find_block(key) != nullptr; });
   const Height oldest_height = get_proven_height() + 1;
   if (!scheduler_ && context_.holder.get_time() - progress_time_ > stall_timeout_min &&
@@ -218,6 +225,10 @@ bool ProvingService::is_leader_stalling() const {
   const Duration queue_time = std::min(provers_.get_latest_queue_time(), stall_timeout_min);
   return context_.holder.get_time() - *answer_time > stall_lease_round_count * (timeout + queue_time) &&
          worker_.get_longest_running_time() < timeout;
+}
+
+bool ProvingService::is_cut_off_from_provers() const {
+  return context_.holder.get_time() - connected_time_ > stall_timeout_min;
 }
 
 std::vector<uint32_t> ProvingService::list_absent_provers() const {

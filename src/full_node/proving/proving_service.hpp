@@ -57,6 +57,9 @@ class ProvingService {
   /// Returns true if the oldest unproven block has waited far too long although a prover works, and proving is
   /// not slow here. An honest leader would have leased it to this producer.
   bool is_leader_stalling() const;
+  /// Returns true if this producer has long had no link to a prover, while another has one. A leader needs one to
+  /// merge.
+  bool is_cut_off_from_provers() const;
   bool has_leases() const { return worker_.has_leases(); }
   /// Returns the provers to which this producer has no link. An archive has no such links, so it returns those that
   /// at least half of the live producers report.
@@ -93,6 +96,8 @@ class ProvingService {
   uint64_t seen_proof_count_ = 0;
   /// The last time that a block was proven, the view changed, or no block could be proven.
   TimePoint progress_time_;
+  /// The last time that this producer had a prover, or that no other producer offered one.
+  TimePoint connected_time_ = progress_time_;
 };
 
 }  // namespace proofledger

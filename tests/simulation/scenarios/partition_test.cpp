@@ -28,6 +28,26 @@ class StakePartitionTest : public LoadedClusterTest {
   }
 };
 
+using LeaderWithoutProversTest = LoadedClusterTest;
+
+TEST_F(LeaderWithoutProversTest, OnlyProducerThatReachesTheProversTakesTheLead) {
+  const ClusterMember& connected_producer = get_successor(2);
+  HostList producers;
+  HostList provers;
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) provers.push_back(&member.host);
+    if (member.get_id().role == NodeRole::producer && &member != &connected_producer) producers.push_back(&member.host);
+  }
+  cluster.get_network().partition(producers, provers);
+
+  cluster.wait_until("that producer leads", [&] { return &cluster.get_leader() == &connected_producer; }, 30s);
+  // Such a block has several leases, whose proofs only the leader merges.
+  for (int count = 0; count < 2000; ++count) cluster.get_workload().submit_transfer(1, 2, 1);
+  wait_for_progress(30s);
+  cluster.get_network().heal();
+  cluster.finish();
+}
+
 TEST_F(StakePartitionTest, FewValidatorsWithOverTwoThirdsFinalizeAndTheOthersRefuse) {
   cluster.get_network().isolate(list_validator_hosts({3, 4, 5, 6, 7}));
   cluster.run_for(500ms);
