@@ -262,6 +262,37 @@ void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random) {
   start_members(validators);
 }
 
+void apply_late_recovery(SimulatedCluster& cluster, SeededRandom& random) {
+  const MemberList holders = shuffle_members(cluster, NodeRole::producer, random);
+  const MemberList validators = shuffle_members(cluster, NodeRole::validator, random);
+  for (const MemberList* members : {&holders, &validators}) {
+    for (ClusterMember* member : *members) {
+      if (member->is_byzantine) member->restart();
+    }
+  }
+  cluster.wait_until_ready();
+  cluster.run_for(random.draw_duration({200ms, 2s}));
+  for (const ClusterMember* validator : validators) validator->host.crash();
+  const BackupMap disks = back_up_disks(validators);
+  for (ClusterMember* validator : validators) validator->restore_disk({});
+  start_members(validators);
+  RecoveryOperator governance(cluster);
+  const RecoveryDraft draft =
+      governance.create_draft({.accepted_warnings = {"witnesses_missing", "blocks_conflict", "recipient_uncertain"}});
+
+  for (ClusterMember* validator : validators) validator->restore_disk(disks.at(validator->get_id()));
+  start_members(validators);
+  cluster.wait_until("a holder has passed the kept blocks",
+                     [&] { return holders.front()->get_number("finalized_height") > draft.get_kept_height(); });
+  if (random.draw_chance(50)) holders.back()->restart();
+  const Status status = governance.apply_draft(draft);
+  PROOFLEDGER_CHECK(!status && status.error().code == "recovery_outdated", "the late recovery is not refused");
+  cluster.finish();
+  PROOFLEDGER_CHECK(
+      cluster.get_checker().get_ledger().get_model().get_registry().get_generation() < draft.get_recovery().view_floor,
+      "the refused recovery has started its generation");
+}
+
 void recover_from_unused_records(SimulatedCluster& cluster) {
   const auto get_chain = [&]() -> const ChainContext& {
     return cluster.get_plan().get_chain(cluster.get_final_epoch());

@@ -26,6 +26,10 @@ void roll_back_failure_domain(SimulatedCluster& cluster, SeededRandom& random);
 /// holders may lose their newest certificates. Governance signs two recoveries, and applies the second or both.
 void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random);
 
+/// Signs a recovery while all validators have empty disks, as a rehearsal does. Their own disks then return, and the
+/// chain resumes. The recovery must be refused, and must start no generation.
+void apply_late_recovery(SimulatedCluster& cluster, SeededRandom& random);
+
 /// A validator that has never signed counts as an empty disk, which FaultInjector does not budget for. Signs a recovery
 /// only if such a one abstains, and the honest validators with voting records are no quorum.
 void recover_from_unused_records(SimulatedCluster& cluster);
