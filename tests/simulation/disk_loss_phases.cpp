@@ -256,7 +256,7 @@ void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random) {
   if (random.draw_chance(50)) PROOFLEDGER_CHECK(governance.apply_draft(first), "the first recovery was refused");
   if (random.draw_chance(50)) start_members(validators);
   cluster.run_for(random.draw_duration({0s, 2s}));
-  PROOFLEDGER_CHECK(governance.apply_draft(second), "the second recovery was refused");
+  governance.apply_unless_resumed(second);
   const Height height = cluster.get_finalized_height();
   cluster.wait_until("the chain resumes", [&] { return cluster.get_finalized_height() > height; });
   start_members(validators);

@@ -87,6 +87,13 @@ Status RecoveryOperator::apply_draft(const RecoveryDraft& draft) {
   return *result;
 }
 
+void RecoveryOperator::apply_unless_resumed(const RecoveryDraft& draft) {
+  const Status status = apply_draft(draft);
+  const bool has_resumed = draft.generation && cluster_.get_finalized_height() > draft.get_kept_height();
+  PROOFLEDGER_CHECK(status || (has_resumed && status.error().code == "recovery_outdated"),
+                    "cannot apply the recovery: {}", status.error().message);
+}
+
 std::vector<std::string> RecoveryOperator::list_warnings(const RecoveryDraft& draft) const {
   const RecoveryReview review = review_recovery(draft, host_.get_runtime().scheduler.get_wall_time_ms());
   std::vector<std::string> codes;
@@ -104,8 +111,7 @@ void RecoveryOperator::recover_if_halted() {
   if (std::ranges::count(warnings, "not_halted") != 0) return;
   PROOFLEDGER_CHECK(warnings.empty() || warnings == std::vector<std::string>{"witnesses_missing"},
                     "the recovery has the warnings {}\n{}", fmt::join(warnings, ", "), cluster_.format_status());
-  const Status status = apply_draft(draft);
-  PROOFLEDGER_CHECK(status, "cannot apply the recovery: {}", status.error().message);
+  apply_unless_resumed(draft);
 }
 
 }  // namespace proofledger

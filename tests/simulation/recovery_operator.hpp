@@ -26,6 +26,8 @@ class RecoveryOperator {
   /// Replaces the signatures of a draft that the caller has changed.
   void sign_again(RecoveryDraft& draft) const;
   Status apply_draft(const RecoveryDraft& draft);
+  /// Requires that the holders adopt `draft`, unless it has a generation and the chain has passed its kept blocks.
+  void apply_unless_resumed(const RecoveryDraft& draft);
   std::vector<std::string> list_warnings(const RecoveryDraft& draft) const;
   /// Applies a recovery unless a quorum can vote. Requires that no node which may know a higher lock is unreachable.
   void recover_if_halted();

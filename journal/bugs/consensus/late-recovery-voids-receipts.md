@@ -16,6 +16,6 @@ and sends those only once a release quorum has answered and no holder has refuse
 **Tests.** `LateRecoveryTest`, the last two cases of `ForeignChainTest`, and `test_rehearsal.py`.
 
 **Cost.** `apply` takes one more round trip. There is one new message, to clients only; an earlier command cannot decode it, and fails with `cluster_unreachable`. One holder can make `apply` fail, as it can `draft`, and the error names it.
-A draft on a running chain must be repeated if a leader change drops its kept tip.
+A draft with `--declare-loss` must be repeated if a leader change drops its kept tip.
 
 **Not done.** Naming the holders' processes in the start needs a new format. `apply` cannot survey again instead, because it has no key. So a client that skips the first step can still give the signed start to a holder that lags, which passes it on.

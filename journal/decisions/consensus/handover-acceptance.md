@@ -21,10 +21,13 @@ A hand-over that conflicts by hash with the final headers is rejected. Any other
 The first version counted only final headers as the node's own evidence. `RemovedMembersDeliverTheHandoverThatOnlyTheyHave` then halted: the remaining holders had the last block, but no certificate, and one holder had the hand-over.
 Cached headers did not help, because a restarted holder has not computed that header. So a block on the holder's executed chain counts, by its ordering id.
 
+Seed 36 of the random scenarios then halted: four of five holders were erased after a hand-over, and only one could report it. That had needed no operator before.
+So a holder without any certificate also counts the connected holders that have none, and follows a survivor with which they are a release quorum. Holders that were restored from a backup still wait for a survey.
+
 The transport's two new operations are in `BootstrapLink`, since only a transport that dials endpoints has them.
 
 ## What remains
 
 The rank check and its refutation stay, because validators still take hand-overs from one upstream and need a way back. So does the replicas' wait for a survey that names their chain.
-The model finds the three limits that follow from the table: a validator's upstream, a survey of restarted nodes, and f + 1 holders of another chain. Any holder's key can sign a survey.
+The model finds the limits that follow from the rules: a validator's upstream, a survey of restarted nodes, more than f erased holders, and f + 1 holders of another chain. Any holder's key can sign a survey.
 No node moves a conflicting chain aside by itself, except a replica or a validator that has signed nothing.

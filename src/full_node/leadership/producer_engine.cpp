@@ -119,6 +119,16 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void adopt_generation_start(const StartGeneration& operation) override { host_.adopt_generation_start(operation); }
   uint64_t get_generation_number() const override { return host_.get_generation_number(); }
 
+  std::vector<uint32_t> list_empty_holders() const override {
+    if (follower_.get_recovery_height() || follower_.get_highest_certificate().vote.rank != Rank()) return {};
+    std::vector<uint32_t> indexes{context_.self.index};
+    for (uint32_t index = 0; index < peer_states_.size(); ++index) {
+      const auto& [state, time] = peer_states_[index];
+      if (time != TimePoint() && state.highest_rank == Rank()) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
   void on_survey_received(const Survey& survey) override { host_.on_survey_received(survey); }
   bool is_first_process_after_epoch(const ChainContext& later_chain) const override {
     return follower_.get_restart_tracker().is_first_process_after_epoch(later_chain);

@@ -19,6 +19,8 @@ class ConsensusEngine : public Node {
   /// Returns true if no earlier process of this node has signed in an epoch after this engine's. `later_chain` is the
   /// context of one of those.
   virtual bool is_first_process_after_epoch(const ChainContext& /*later_chain*/) const { return false; }
+  /// Returns this holder and the connected ones that have no certificate of the epoch, or none if this one has any.
+  virtual std::vector<uint32_t> list_empty_holders() const { return {}; }
   /// Precedes apply_recovery().
   virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
   /// Passes a client's unverified `operation` to a holder.

@@ -24,6 +24,7 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
                 .find_highest_certificate = [this] { return find_highest_certificate(); },
                 .is_chain_running = [this] { return engine_->get_follower().get_recovery_height().has_value(); },
                 .is_on_chain = dependencies_.is_on_chain,
+                .list_empty_holders = [this] { return engine_->list_empty_holders(); },
                 .is_trusted_peer = [this](NodeId peer) { return is_trusted_peer(peer); },
                 .on_handover_refuted = dependencies_.on_handover_refuted}) {
   for (Epoch epoch = 0; epoch < tracker_.get_chain()->membership.epoch;) {

@@ -11,10 +11,10 @@ bool is_start_outdated(const Follower& follower, const GenerationStart& start) {
   const Height final_height =
       std::max(store.get_last_header().height, certificate ? certificate->vote.justify_tip.height : 0);
   if (!generation.keeps_certificates && final_height > start.kept_tip.height) return true;
-  if (const auto lock = store.read_header(generation.lock_height);
-      lock && hash_header(*lock) != generation.lock_header_hash) {
-    return true;
-  }
+  const auto lock = store.read_header(generation.lock_height);
+  if (lock && hash_header(*lock) != generation.lock_header_hash) return true;
+  // A running chain may drop the kept tip at a view change. Its lock identifies it, unless that is the genesis.
+  if (lock && generation.keeps_certificates && generation.lock_height != 0) return false;
   const auto kept_tip = store.read_header(start.kept_tip.height);
   return kept_tip ? kept_tip->ordering_id != start.kept_tip.ordering_id : kept_tip.error().code == "pruned";
 }

@@ -343,7 +343,8 @@ void EpochTracker::run_tick() {
   for (HandoverCandidates::Candidate& candidate : candidates_.get_candidates()) {
     if (++candidate.tick_count != candidate_warning_tick_count) continue;
     dependencies_.runtime.logger.warn(
-        "not storing the hand-over at height {}: too few holders have sent it, so it may be of a lost chain",
+        "not storing the hand-over at height {}: too few holders have sent it, so it may be of a lost chain. "
+        "If the others have been restored, run recovery draft",
         candidate.handovers.front().finality.headers.front().height);
   }
   const bool needs_reports = !candidates_.get_candidates().empty();

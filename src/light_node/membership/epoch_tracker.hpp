@@ -18,8 +18,8 @@ namespace proofledger {
 /// events and the messages of Channel::membership.
 ///
 /// A peer's hand-over is never stored if it conflicts with the node's final headers. Otherwise it stays a candidate in
-/// memory until the node's own chain includes it, f + 1 holders or a trusted peer have sent it, or a recovery surveys a
-/// node that has seen no running chain. spec/adoption.pml models this.
+/// memory until the node's own chain includes it, enough holders or a trusted peer have sent it, or a recovery surveys
+/// a node that has seen no running chain. spec/adoption.pml models this.
 class EpochTracker final : public TransportHandler {
  public:
   struct Dependencies {
@@ -43,6 +43,8 @@ class EpochTracker final : public TransportHandler {
     std::function<bool()> is_chain_running;
     /// For a holder. Returns true if the block is on the chain that it executes.
     std::function<bool(const BlockKey&)> is_on_chain;
+    /// Optional. See ConsensusEngine.
+    std::function<std::vector<uint32_t>()> list_empty_holders;
     /// Optional. Returns true if the hand-overs of `peer` need no other sender.
     std::function<bool(NodeId peer)> is_trusted_peer;
     /// Optional. Gets the finality proof of a stored hand-over that a holder has refuted, or of one that the node would
@@ -110,6 +112,7 @@ class EpochTracker final : public TransportHandler {
   Result<size_t> count_own_handovers(std::span<const Handover> handovers) const;
   /// Returns true if the hand-overs of `senders` need no report of a holder.
   bool is_source_trusted(const std::set<NodeId>& senders) const;
+  std::set<PublicKey> list_empty_holder_keys() const;
   /// Returns true if `batch` can be stored without becoming a candidate.
   bool is_batch_accepted(const Batch& batch) const;
   void add_candidate(NodeId sender, std::vector<Handover> handovers);

@@ -46,6 +46,16 @@ bool EpochTracker::is_source_trusted(const std::set<NodeId>& senders) const {
          (dependencies_.is_trusted_peer && std::ranges::any_of(senders, dependencies_.is_trusted_peer));
 }
 
+std::set<PublicKey> EpochTracker::list_empty_holder_keys() const {
+  std::set<PublicKey> keys;
+  // The engine has the indexes of `running_epoch_`.
+  if (!dependencies_.list_empty_holders || running_epoch_ != stored_epoch_) return keys;
+  for (const uint32_t index : dependencies_.list_empty_holders()) {
+    keys.insert(chain_->get_identity_key(make_producer_id(index)));
+  }
+  return keys;
+}
+
 bool EpochTracker::is_batch_accepted(const Batch& batch) const {
   const Result<size_t> own_count = count_own_handovers(batch.handovers);
   return own_count && (*own_count == batch.handovers.size() || is_source_trusted({batch.sender.value()}));
@@ -85,8 +95,9 @@ void EpochTracker::update_candidates() {
 bool EpochTracker::update_candidate(const HandoverCandidates::Candidate& candidate) {
   const std::vector<Handover>& handovers = candidate.handovers;
   if (!accept_unrefuted_handover(candidate.senders, handovers.front())) return false;
-  const size_t reported_count =
-      is_source_trusted(candidate.senders) ? handovers.size() : candidates_.count_reported_handovers(candidate);
+  const size_t reported_count = is_source_trusted(candidate.senders)
+                                    ? handovers.size()
+                                    : candidates_.count_reported_handovers(candidate, list_empty_holder_keys());
   const Result<size_t> own_count = count_own_handovers(handovers);
   if (!own_count) {
     for (const NodeId sender : candidate.senders) reject_batch(sender, own_count.error());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "chain/release_quorum.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -19,24 +21,24 @@ bool has_prefix(std::span<const Handover> handovers, std::span<const Handover> p
          std::ranges::equal(handovers.first(prefix.size()), prefix, {}, hash_last_header, hash_last_header);
 }
 
-std::vector<PublicKey> list_holder_keys(const ChainContext& chain) {
-  std::vector<PublicKey> keys;
+HandoverCandidates::HolderSet make_holder_set(const ChainContext& chain) {
+  HandoverCandidates::HolderSet holders{.release_count = compute_release_count(chain.membership)};
   for (const ProducerMember& holder : chain.membership.producers) {
-    if (!holder.is_vacant()) keys.push_back(holder.identity_key);
+    if (!holder.is_vacant()) holders.keys.push_back(holder.identity_key);
   }
-  return keys;
+  return holders;
 }
 
 }  // namespace
 
 Result<HandoverCandidates::Candidate> HandoverCandidates::verify_candidate(std::shared_ptr<const ChainContext> chain,
                                                                            std::vector<Handover> handovers) {
-  Candidate candidate{.holder_keys = {list_holder_keys(*chain)}, .chain = std::move(chain)};
+  Candidate candidate{.holder_sets = {make_holder_set(*chain)}, .chain = std::move(chain)};
   for (const Handover& handover : handovers) {
     auto next_chain = verify_handover(*candidate.chain, handover);
     PROOFLEDGER_RETURN_IF_ERROR(next_chain);
     candidate.chain = std::move(*next_chain);
-    candidate.holder_keys.push_back(list_holder_keys(*candidate.chain));
+    candidate.holder_sets.push_back(make_holder_set(*candidate.chain));
   }
   candidate.handovers = std::move(handovers);
   return candidate;
@@ -47,18 +49,25 @@ void HandoverCandidates::add_report(NodeId peer, const PublicKey& key, std::span
   for (const Handover& handover : handovers) report.header_hashes.insert(hash_last_header(handover));
 }
 
-size_t HandoverCandidates::count_reported_handovers(const Candidate& candidate) const {
+size_t HandoverCandidates::count_reported_handovers(const Candidate& candidate,
+                                                    const std::set<PublicKey>& empty_keys) const {
   for (size_t count = candidate.handovers.size(); count != 0; --count) {
     const Hash header_hash = hash_last_header(candidate.handovers[count - 1]);
     std::set<PublicKey> reporters;
     for (const auto& [key, report] : reports_) {
       if (report.header_hashes.contains(header_hash)) reporters.insert(key);
     }
-    const auto has_honest_reporter = [&](const std::vector<PublicKey>& keys) {
-      const auto reporter_count = std::ranges::count_if(keys, [&](const auto& key) { return reporters.contains(key); });
-      return std::cmp_greater_equal(3 * reporter_count, keys.size());
+    const auto has_enough_reporters = [&](const HolderSet& holders) {
+      size_t reporter_count = 0;
+      size_t empty_count = 0;
+      for (const PublicKey& key : holders.keys) {
+        reporter_count += reporters.contains(key);
+        empty_count += !reporters.contains(key) && empty_keys.contains(key);
+      }
+      return 3 * reporter_count >= holders.keys.size() ||
+             (reporter_count != 0 && reporter_count + empty_count >= holders.release_count);
     };
-    if (std::ranges::any_of(candidate.holder_keys, has_honest_reporter)) return count;
+    if (std::ranges::any_of(candidate.holder_sets, has_enough_reporters)) return count;
   }
   return 0;
 }

@@ -12,11 +12,16 @@ namespace proofledger {
 /// cluster have valid certificates too, so one sender does not show that a hand-over is on the current chain.
 class HandoverCandidates {
  public:
+  struct HolderSet {
+    std::vector<PublicKey> keys;
+    size_t release_count = 0;
+  };
+
   /// Consecutive hand-overs from the node's epoch on.
   struct Candidate {
     std::vector<Handover> handovers;
-    /// The holders' identity keys in the node's epoch, and in the one after each hand-over.
-    std::vector<std::vector<PublicKey>> holder_keys;
+    /// Of the node's epoch, and of the one after each hand-over.
+    std::vector<HolderSet> holder_sets;
     /// The context after the last hand-over.
     std::shared_ptr<const ChainContext> chain;
     /// Those whose link is still up.
@@ -33,7 +38,9 @@ class HandoverCandidates {
   /// Notes that the owner of `key` has sent `handovers` on the link `peer`, which replaces its earlier report.
   void add_report(NodeId peer, const PublicKey& key, std::span<const Handover> handovers);
   /// Returns the length of the longest prefix that more holders of one epoch have reported than can be faulty.
-  size_t count_reported_handovers(const Candidate& candidate) const;
+  /// Fewer suffice if they are a release quorum with the holders of `empty_keys`: those have no chain to defend, and
+  /// the survivor's is the only one that can resume.
+  size_t count_reported_handovers(const Candidate& candidate, const std::set<PublicKey>& empty_keys) const;
 
   /// Returns the candidate that begins with `handovers`, or null.
   Candidate* find_candidate(std::span<const Handover> handovers);

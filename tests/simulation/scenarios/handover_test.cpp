@@ -95,6 +95,17 @@ TEST_F(HandoverScenarioTest, OldAndEmptyDisksFromBeforeTheBoundaryAbstainInTheNe
   cluster.finish();
 }
 
+TEST_F(HandoverScenarioTest, ErasedHoldersTakeTheHandoverOfTheOnlySurvivor) {
+  apply_change(make_validator_addition());
+  cluster.stop_load();
+  cluster.finish();
+  for (uint32_t index = 1; index < 5; ++index) cluster.get_member(make_producer_id(index)).restore_disk({});
+  cluster.run_for(ClusterChecker::loss_detection_time);
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  wait_for_progress(60s);
+  cluster.finish();
+}
+
 TEST_F(HandoverScenarioTest, RetiredKeysFinalizeNothingAfterTheirEpoch) {
   const TestChain first_epoch(cluster.get_chain().genesis);
   apply_change(make_validator_addition());
