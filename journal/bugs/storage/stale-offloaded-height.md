@@ -11,4 +11,6 @@ and `download` exit with 1 unless the result is `complete`; the gap that `--skip
 
 **Tests.** `BackupInventoryTest.OffloadedHeightHidesNoMissingBlock`, `ObjectCopyTest`. The cluster tests' harness checks the exit code of every backup against `complete`.
 
+The tester's script takes exit code 1 of `backup` for a failed set-up, so it was rerun with that exit code allowed.
+
 **Cost.** Scripts that back up a sharding or offloading holder now see exit code 1.

@@ -19,6 +19,7 @@
 #include "node/data_directory_monitor.hpp"
 #include "node/directory_identity.hpp"
 #include "objects/offloaded_height_file.hpp"
+#include "objects/token_shipper.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
 #include "storage/spare_copy.hpp"
@@ -294,7 +295,8 @@ class BackupWriter {
         if (!file || path.extension() == ".tmp" || path.extension() == spare_copy_extension) continue;
         if (name == "evidence" || name == "consensus" || name == "handovers" || name == "identity" ||
             name == "timestamps" || name == "rules-heights" || name == "unprovable-heights" ||
-            name == "latest-tokens.json" || name == pruned_timestamps_file_name || name == pruned_height_file_name ||
+            name == latest_tokens_file_name || name == downloaded_tokens_directory_name ||
+            name == pruned_timestamps_file_name || name == pruned_height_file_name ||
             (!name.starts_with("voting-") && read_file_identity(*file))) {
           copy_file(path);
         } else {

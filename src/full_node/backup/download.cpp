@@ -1,8 +1,10 @@
 #include "backup/download.hpp"
 
 #include "backup/file_copy.hpp"
+#include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
 #include "files/data_directory_lock.hpp"
+#include "files/text_file.hpp"
 #include "history/snapshot.hpp"
 #include "ids/id_page_file.hpp"
 #include "membership/handover_store.hpp"
@@ -12,6 +14,7 @@
 #include "objects/generation_starts.hpp"
 #include "objects/object_reads.hpp"
 #include "objects/offloaded_height_file.hpp"
+#include "objects/token_shipper.hpp"
 #include "storage/finality_copy.hpp"
 
 namespace proofledger {
@@ -46,6 +49,7 @@ class Download {
     PROOFLEDGER_RETURN_IF_ERROR(header_store);
     header_store_ = std::move(*header_store);
     PROOFLEDGER_RETURN_IF_ERROR(download_headers(branch));
+    PROOFLEDGER_RETURN_IF_ERROR(download_token_registries());
     const Result<Height> snapshot_height = download_newest_snapshot();
     PROOFLEDGER_RETURN_IF_ERROR(snapshot_height);
     const Height offloaded_height = options_.skips_old_blocks ? round_down_to_object_segment(*snapshot_height) : 0;
@@ -142,18 +146,45 @@ class Download {
     return make_error("object_damaged", "the headers lack the hand-over of epoch {}", handovers.size());
   }
 
-  /// Returns the height of the newest intact snapshot on the branch, or 0.
-  Result<Height> download_newest_snapshot() {
-    std::map<HeaderName, ObjectStores, std::greater<>> stores_by_name;
+  /// Returns the stores that have each name after `prefix`. Fails only if no store answers.
+  Result<std::map<std::string, ObjectStores>> list_objects(const std::string& prefix) const {
+    std::map<std::string, ObjectStores> stores_by_name;
     size_t failure_count = 0;
     for (const auto& store : stores_) {
-      const auto texts = store->list_objects(keys_.get_snapshot_prefix());
-      if (!texts && ++failure_count == stores_.size()) return tl::unexpected(texts.error());
-      if (!texts) options_.on_warning(texts.error().message);
-      for (const std::string& text : texts.value_or(std::vector<std::string>())) {
-        if (const auto name = parse_header_name(text); name && name->height != 0)
-          stores_by_name[*name].push_back(store);
-      }
+      const auto names = store->list_objects(prefix);
+      if (!names && ++failure_count == stores_.size()) return tl::unexpected(names.error());
+      if (!names) options_.on_warning(names.error().message);
+      for (const std::string& name : names.value_or(std::vector<std::string>())) stores_by_name[name].push_back(store);
+    }
+    return stores_by_name;
+  }
+
+  /// Stores each distinct registry. The restored holder takes the latest one that its own authority has sealed.
+  Status download_token_registries() const {
+    const auto stores_by_name = list_objects(keys_.get_token_prefix());
+    PROOFLEDGER_RETURN_IF_ERROR(stores_by_name);
+    const auto store_registry = [&](ByteSpan content) {
+      return unseal_object(content).map([&](ByteSpan text) {
+        const fs::path path = directory_ / downloaded_tokens_directory_name / format_hex(hash_object_payload(text));
+        if (!fs::exists(path)) replace_text_file(path, as_string_view(text), Durability::synced);
+      });
+    };
+    for (const auto& [name, stores] : *stores_by_name) {
+      Status status = read_any_copy(stores, keys_.get_token_prefix() + name, store_registry);
+      if (status) continue;
+      if (!is_object_damage(status.error())) return status;
+      options_.on_warning(fmt::format("skipping a token registry, so run `token publish`: {}", status.error().message));
+    }
+    return {};
+  }
+
+  /// Returns the height of the newest intact snapshot on the branch, or 0.
+  Result<Height> download_newest_snapshot() {
+    const auto stores_by_text = list_objects(keys_.get_snapshot_prefix());
+    PROOFLEDGER_RETURN_IF_ERROR(stores_by_text);
+    std::map<HeaderName, ObjectStores, std::greater<>> stores_by_name;
+    for (const auto& [text, stores] : *stores_by_text) {
+      if (const auto name = parse_header_name(text); name && name->height != 0) stores_by_name[*name] = stores;
     }
     const fs::path snapshot_directory = directory_ / "snapshots";
     for (const auto& [name, stores] : stores_by_name) {

@@ -1,8 +1,8 @@
 #pragma once
 
-// The keys and the content of a chain's objects. Every key except that of a head contains a hash that identifies the
-// content's place in the chain, so the branches before and after a lossy recovery share only their common prefix. See
-// docs/internals/storage.md.
+// The keys and the content of a chain's objects. Every key except that of a head or token registry contains a hash that
+// identifies the content's place in the chain, so the branches before and after a lossy recovery share only their
+// common prefix. See docs/internals/storage.md.
 
 #include "chain/handover.hpp"
 #include "objects/object_store.hpp"
@@ -74,6 +74,7 @@ class ObjectKeys {
   std::string get_block_key(const BlockKey& key) const;
   std::string get_run_key(const HeaderName& name) const;
   std::string get_head_prefix() const { return root_ + "heads/"; }
+  std::string get_token_prefix() const { return root_ + "tokens/"; }
   std::string get_snapshot_prefix() const { return root_ + "snapshots/lists/"; }
   std::string get_snapshot_key(const HeaderName& name) const {
     return get_snapshot_prefix() + format_header_name(name);

@@ -14,7 +14,7 @@ constexpr Duration warning_interval = 10s;
 /// A shorter outage of a store makes no holder fetch its offloaded blocks back.
 constexpr Duration store_loss_timeout = 30min;
 
-std::string draw_head_name(RandomSource& random) {
+std::string draw_object_name(RandomSource& random) {
   std::array<uint8_t, 16> bytes{};
   random.fill_bytes(bytes);
   return format_hex(bytes);
@@ -39,8 +39,12 @@ RemoteReads::Read read_next_copy(const OffloadingBlockStore& block_store, const 
 
 ObjectService::Destination::Destination(const Dependencies& dependencies, std::shared_ptr<ObjectStore> object_store)
     : store(std::move(object_store)),
-      block_shipper(dependencies.chain, *store, draw_head_name(dependencies.runtime.random)),
+      block_shipper(dependencies.chain, *store, draw_object_name(dependencies.runtime.random)),
       snapshot_shipper(dependencies.chain, *store, dependencies.runtime.file_system, dependencies.snapshot_directory),
+      token_shipper(
+          *store,
+          dependencies.chain.block_store.get_keys().get_token_prefix() + draw_object_name(dependencies.runtime.random),
+          dependencies.data_directory),
       scrubber(dependencies.chain, store, block_shipper, dependencies.runtime.random.draw_uint64()),
       queue(dependencies.runtime.scheduler.create_job_queue("object-ship", 3)),
       current_time(dependencies.runtime.scheduler.get_time()),
@@ -69,7 +73,11 @@ void ObjectService::ship_blocks(Destination& destination) {
   const FinalState state = dependencies_.get_final_state();
   run_job(
       destination.queue,
-      [&destination, state] { return destination.block_shipper.ship_next_blocks(state.height, state.generations); },
+      [&destination, state] {
+        const Status token_status = destination.token_shipper.ship_registry();
+        const Result<Height> height = destination.block_shipper.ship_next_blocks(state.height, state.generations);
+        return token_status.and_then([&] { return height; });
+      },
       [this, &destination, state, start_time = scheduler_.get_time()](const Result<Height>& height) {
         const std::string& name = destination.store->get_name();
         if (!height) record_failure("shipping to object store " + name, height.error());

@@ -7,6 +7,7 @@
 #include "objects/settings.hpp"
 #include "objects/snapshot_shipper.hpp"
 #include "objects/store_scrubber.hpp"
+#include "objects/token_shipper.hpp"
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
 
@@ -28,6 +29,7 @@ class ObjectService {
     const Runtime& runtime;
     ObjectSettings settings;
     LocalChain chain;
+    std::filesystem::path data_directory;
     std::filesystem::path snapshot_directory;
     /// The constructor does not call it.
     std::function<FinalState()> get_final_state;
@@ -54,8 +56,9 @@ class ObjectService {
     std::shared_ptr<ObjectStore> store;
     BlockShipper block_shipper;
     SnapshotShipper snapshot_shipper;
+    TokenShipper token_shipper;
     StoreScrubber scrubber;
-    /// One thread for each shipper, and one for the scrubber.
+    /// One thread for blocks and tokens, one for snapshots, and one for the scrubber.
     JobQueue& queue;
     Height shipped_height = 0;
     Height snapshot_height = 0;

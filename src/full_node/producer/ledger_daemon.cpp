@@ -9,10 +9,25 @@
 #include "http_api/http_handovers.hpp"
 #include "net/host.hpp"
 #include "node/abort_handler.hpp"
+#include "objects/token_shipper.hpp"
 #include "producer/member_service.hpp"
 #include "producer/standby_service.hpp"
 
 namespace proofledger {
+namespace {
+
+/// Offers each registry in `directory` as a peer would, and then removes them.
+void offer_downloaded_registries(FileSystem& file_system, const std::filesystem::path& directory,
+                                 RegistryWatcher& tokens) {
+  if (!file_system.exists(directory) || tokens.find_sealed_registry() == nullptr) return;
+  for (const std::string& name : file_system.list_directory(directory)) {
+    const auto registry = load_registry_document(directory / name);
+    if (registry && registry->seal) tokens.offer_registry(make_signed_registry(*registry));
+  }
+  std::filesystem::remove_all(directory);
+}
+
+}  // namespace
 
 IngressSettings make_native_ingress_settings() {
   IngressSettings settings;
@@ -34,10 +49,11 @@ Result<DaemonNode> create_ledger_daemon_node(const Runtime& runtime, const NodeE
   const auto& [config, chain, key_seed, releases] = environment;
   const auto tokens = std::make_shared<RegistryWatcher>(
       runtime,
-      RegistryWatcher::Options{config.token_registry_file, config.data_directory / "latest-tokens.json",
+      RegistryWatcher::Options{config.token_registry_file, config.data_directory / latest_tokens_file_name,
                                config.allows_anonymous_clients},
       access_policy);
   PROOFLEDGER_RETURN_IF_ERROR(tokens->load_policy());
+  offer_downloaded_registries(runtime.file_system, config.data_directory / downloaded_tokens_directory_name, *tokens);
   auto outcome_index = open_outcome_index(ledger_directory / "index", chain.chain_id);
   PROOFLEDGER_RETURN_IF_ERROR(outcome_index);
   auto node = create_node(**outcome_index);

@@ -54,6 +54,7 @@ StorageService::StorageService(Dependencies dependencies)
       .runtime = context_.runtime,
       .settings = settings_.objects,
       .chain = {*stores_.header_store, *block_store, *stores_.epochs},
+      .data_directory = dependencies_.options.data_directory,
       .snapshot_directory = get_snapshot_directory(dependencies_.options),
       .get_final_state = get_final_state,
       .lacks_copies = std::bind_front(&HolderMonitor::lacks_copies_between, &recovery_.get_holder_monitor()),
