@@ -28,4 +28,5 @@ are on the disk again, because the holder reads no store above its offloaded hei
 | Heights in ascending order | Misses the short runs, and chases a growing chain |
 | The walk of `download`, from the head down | Chosen. A pass has a fixed end, and needs no local headers. |
 
-The rate of 32 objects a second exceeds the 20 blocks of a busy chain. No throughput was measured. A failed or repairing step stops the store's lag from resetting, so the existing alert covers it.
+The rate of 32 objects a second exceeds the 20 blocks of a busy chain. No throughput was measured. On three overloaded cores, five holders with three stores did not offload a
+segment in 200 s, so scrubbing now slows to a step every 8 s while the offloader reads blocks back. A failed or repairing step stops the store's lag from resetting, so the existing alert covers it.

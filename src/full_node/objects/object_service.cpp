@@ -11,6 +11,8 @@ namespace {
 /// Also the delay after a failure. Each step that ships blocks writes two more objects.
 constexpr Duration step_interval = 1s;
 constexpr Duration warning_interval = 10s;
+/// Offloading reads blocks back too, and scrubbing at its usual rate would take most of a slow store's capacity.
+constexpr Duration offloading_scrub_interval = 8s;
 /// A shorter outage of a store makes no holder fetch its offloaded blocks back.
 constexpr Duration store_loss_timeout = 30min;
 
@@ -75,8 +77,9 @@ void ObjectService::ship_blocks(Destination& destination) {
       destination.queue,
       [&destination, state] {
         const Status token_status = destination.token_shipper.ship_registry();
-        const Result<Height> height = destination.block_shipper.ship_next_blocks(state.height, state.generations);
-        return token_status.and_then([&] { return height; });
+        Result<Height> height = destination.block_shipper.ship_next_blocks(state.height, state.generations);
+        if (height && !token_status) height = tl::unexpected(token_status.error());
+        return height;
       },
       [this, &destination, state, start_time = scheduler_.get_time()](const Result<Height>& height) {
         const std::string& name = destination.store->get_name();
@@ -155,6 +158,7 @@ bool ObjectService::has_lost_stores() {
 
 void ObjectService::update_offloaded_blocks() {
   const bool are_stores_lost = has_lost_stores();
+  if (are_stores_lost) is_offloading_ = false;
   if (!are_stores_lost && dependencies_.settings.local_block_count != 0) return offload_blocks();
   const Height first_height = dependencies_.chain.header_store.get_pruned_height() + 1;
   const Height last_height = block_store_.get_offloaded_height();
@@ -193,6 +197,7 @@ void ObjectService::offload_blocks() {
       maintenance_queue_,
       [this, stores = list_working_stores(), height_max] { return offloader_.offload_next_blocks(stores, height_max); },
       [this](const Result<bool>& has_progressed) {
+        is_offloading_ = has_progressed.value_or(false);
         if (!has_progressed) record_failure("offloading", has_progressed.error());
         scheduler_.schedule(has_progressed.value_or(false) ? 0s : step_interval, [this] { update_offloaded_blocks(); });
       });
@@ -224,7 +229,9 @@ void ObjectService::scrub_objects(Destination& destination) {
           }
           destination.scrub_report = *report;
           // Damage often continues, and is then repaired at full speed.
-          const Duration interval = report->has_repaired ? 0s : dependencies_.settings.scrub_interval;
+          const Duration interval = report->has_repaired ? 0s
+                                                         : std::max(dependencies_.settings.scrub_interval,
+                                                                    is_offloading_ ? offloading_scrub_interval : 0s);
           delay = std::max<Duration>(0s, start_time + interval - scheduler_.get_time());
         } else {
           record_failure("scrubbing object store " + name, report.error());

@@ -98,6 +98,8 @@ class ObjectService {
   BlockOffloader offloader_{block_store_};
   JobQueue& maintenance_queue_ = scheduler_.create_job_queue("object-verify", 1);
   JobQueue& read_queue_ = scheduler_.create_job_queue("object-read", object_request_count_max);
+  /// The last step of the offloader has made progress.
+  bool is_offloading_ = false;
   TimePoint next_warning_time_ = TimePoint::min();
   uint64_t failure_count_ = 0;
   uint64_t read_count_ = 0;
