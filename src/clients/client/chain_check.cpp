@@ -55,8 +55,10 @@ Result<std::optional<ChainMismatch>> compare_with_chain(Client& client, const Fi
   const Result<RegistryAnswer> current = client.prove_registry();
   PROOFLEDGER_RETURN_IF_ERROR(current);
   if (expected.height == 0) return std::nullopt;
+  // Only a current state shows where the chain ends.
   const auto is_below = [&](const Answer& answer) {
-    return std::get<RegistryAnswer>(answer).finality.headers.back().height < expected.height;
+    return !client.get_settings().allows_stale_reads &&
+           std::get<RegistryAnswer>(answer).finality.headers.back().height < expected.height;
   };
   if (std::ranges::count_if(client.collect_answers(RegistryQuery(), is_never_sufficient), is_below) >= 2)
     return locate();

@@ -32,8 +32,9 @@ Status ChainGuard::handle_answer(uint32_t producer_index, const Answer& answer) 
   const bool had_other_header = std::exchange(check.has_other_header, false);
   if (const auto* error = std::get_if<QueryError>(&answer)) {
     if (error->code == "not_found") {
-      // Unlike a header query, it is answered only from a state that other holders confirm to be current.
-      send_request(producer_index, RegistryQuery());
+      // Unlike a header query, it is answered only from a state that other holders confirm to be current. With stale
+      // reads any state answers it, so the node may only lag, and stays unused until it has the header.
+      if (!settings_.allows_stale_reads) send_request(producer_index, RegistryQuery());
     } else if (!had_other_header && (!error->is_retryable || error->code == "pruned" || error->code == "unavailable")) {
       // This producer cannot be checked. The others are, and every header that it sends is compared.
       confirm_connection(producer_index);
