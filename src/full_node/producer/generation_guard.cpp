@@ -1,5 +1,8 @@
 #include "producer/generation_guard.hpp"
 
+#include <ranges>
+
+#include "chain/copy_guarantee.hpp"
 #include "ledger/generation_rules.hpp"
 
 namespace proofledger {
@@ -50,6 +53,15 @@ void GenerationGuard::adopt_start(const StartGeneration& operation) {
   });
   context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(operation));
   context_.request_update();
+}
+
+void GenerationGuard::add_peer_start(uint32_t peer_index, const StartGeneration& operation, bool is_outdated) {
+  if (!is_new_start(operation)) return;
+  const uint64_t number = peer_numbers_[peer_index] = operation.start.generation.number;
+  const auto sender_count = std::ranges::count(peer_numbers_ | std::views::values, number);
+  if (!is_outdated || std::cmp_greater_equal(3 * sender_count, count_holders(context_.chain->membership))) {
+    adopt_start(operation);
+  }
 }
 
 void GenerationGuard::send_pending_start(uint32_t peer_index) const {

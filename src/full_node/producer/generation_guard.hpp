@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "availability/custody_tracker.hpp"
 #include "availability/holder_file.hpp"
 #include "execution/pipeline.hpp"
@@ -34,6 +36,9 @@ class GenerationGuard {
   bool is_new_start(const StartGeneration& operation) const;
   /// Ignores `operation` unless is_new_start().
   void adopt_start(const StartGeneration& operation);
+  /// Like adopt_start(), but one that `is_outdated` here needs f + 1 senders. Validators get a recovery only once a
+  /// release quorum has its start, so every start that they require has that many.
+  void add_peer_start(uint32_t peer_index, const StartGeneration& operation, bool is_outdated);
   void send_pending_start(uint32_t peer_index) const;
   /// Returns the highest generation number that is synced to `path` or finalized.
   uint64_t get_durable_number() const;
@@ -84,6 +89,8 @@ class GenerationGuard {
   HolderFile<StartGeneration> file_;
   std::optional<StartGeneration> operation_;
   uint64_t synced_number_ = 0;
+  /// By holder index, the number of the last valid start that it has sent.
+  std::map<uint32_t, uint64_t> peer_numbers_;
   /// Caches the last block that passed check_retired_accounts() for `operation_`.
   mutable std::optional<BlockKey> checked_key_;
 };

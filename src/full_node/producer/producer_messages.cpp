@@ -90,7 +90,10 @@ Status ProducerNode::dispatch_ordering_message(uint32_t sender_index, OrderingMe
           [&](ReleaseGrant& grant) { holder_.get_releases().handle_grant(sender_index, grant); },
           [&](RecoveryStatus& recovery_status) { sequencer_.get_fence().handle_status(sender_index, recovery_status); },
           [&](SignedRecovery& recovery) { sequencer_.get_fence().handle_recovery(sender_index, std::move(recovery)); },
-          [&](StartGeneration& operation) { sequencer_.get_generation_guard().adopt_start(operation); },
+          [&](StartGeneration& operation) {
+            sequencer_.get_generation_guard().add_peer_start(sender_index, operation,
+                                                             consensus_->is_start_outdated(operation.start));
+          },
           [&](BlockMissing& missing) { replica_.get_fetcher().handle_missing(sender_index, missing.block); },
           [&](CustodyCertificate& certificate) {
             if (is_same_epoch) status = holder_.get_custody().handle_certificate(certificate);

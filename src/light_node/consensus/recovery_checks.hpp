@@ -10,8 +10,8 @@ namespace proofledger {
 class Follower;
 
 /// Returns true if a final header conflicts with the lock or the kept tip of `start`, or if the chain was halted at the
-/// draft and has finalized a block above that tip. Apply it only to a client's request: once one holder has adopted
-/// the start, all must.
+/// draft and has finalized a block above that tip. Holders at different heights disagree on it, so it must not stop a
+/// start that f + 1 of them have adopted.
 bool is_start_outdated(const Follower& follower, const GenerationStart& start);
 
 /// Returns true if the lock of `recovery` commits a block that conflicts with a final header. If `is_from_client`, a

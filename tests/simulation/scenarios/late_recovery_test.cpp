@@ -1,5 +1,6 @@
 // The recovery of a halt that has ended by itself since the draft.
 
+#include "availability/messages.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 
@@ -31,6 +32,13 @@ class LateRecoveryTest : public LoadedClusterTest {
     cluster.finish();
   }
 
+  void send_start(uint32_t sender_index, uint32_t receiver_index) {
+    const Bytes message = encode(OrderingMessage(draft.generation.value()));
+    ASSERT_TRUE(get_holder(receiver_index)
+                    .host.get_node<Node>()
+                    .on_message(make_producer_id(sender_index), Channel::ordering, message));
+  }
+
   void expect_generation_count(size_t count) {
     wait_for_progress();
     cluster.finish();
@@ -55,6 +63,16 @@ TEST_F(LateRecoveryTest, HoldersRefuseTheSignedStartOfAnyClient) {
         get_holder(index).host.get_node<Node>().on_message({NodeRole::client, 9000}, Channel::membership, *request));
   }
   expect_generation_count(0);
+}
+
+TEST_F(LateRecoveryTest, HoldersAdoptTheStartOfTheirPeersOnlyFromMoreThanCanBeFaulty) {
+  resume_chain();
+  for (uint32_t index = 0; index < 5; ++index) {
+    for (const uint32_t sender_index : {5U, 6U}) send_start(sender_index, index);
+  }
+  expect_generation_count(0);
+  send_start(4, 0);
+  EXPECT_EQ(get_holder(0).get_number("generation_pending"), 1U);
 }
 
 TEST_F(LateRecoveryTest, HolderThatMissedTheLaterBlocksGetsNoSignedStart) {
