@@ -110,8 +110,12 @@ export class Cluster {
   async createBackups(): Promise<void> {
     await this.waitForProducers();
     await this.runCommand("cluster", "down");
-    for (const { name } of this.listNodes("producer"))
-      await this.runCommand("backup", "--node", name, "--output", this.#getBackupPath(name));
+    for (const { name } of this.listNodes("producer")) {
+      await this.runCommand("backup", "--node", name, "--output", this.#getBackupPath(name)).catch((error: unknown) => {
+        // A producer can stop between a certificate and its block. That backup restores, and exits with 1.
+        if (!(error as { stdout?: string }).stdout?.includes('"complete":false')) throw error;
+      });
+    }
     await this.runCommand("cluster", "up");
   }
 
