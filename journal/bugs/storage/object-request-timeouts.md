@@ -13,6 +13,8 @@
 libcurl's low-speed limit does not suit uploads: it sees no progress while socket buffers drain. So an upload gets one more second for each 32 KiB that it has sent.
 The AWS SDKs' documentation lists `RequestTimeout` as transient. It comes with status 400, and is now retried too.
 
+The first version of the cancellation also ran in the host's destructor, without a node, so a failed start crashed. `StoredFormatTest` showed it.
+
 **Tests.** `ObjectTransferTest`, `DownloadTest.RepetitionReusesTheBlocksOfAnInterruptedDownload`, `DownloadTest.StoreFailureDoesNotOmitTheSnapshot`, `ShippingTest.UnreachableStoreIsProbedAtHeightZero`.
 
 **Cost.** The upload of a snapshot part to a hung store fails only after 260 s. A repeated download fetches the headers and the snapshot again.

@@ -145,7 +145,8 @@ class NativeHost final : public Host, private Scheduler {
   void shut_down() {
     for (ThreadJobQueue& queue : job_queues_) queue.request_stop();
     cpu_burner_.cancel_burning();
-    if (cancel_jobs_) cancel_jobs_();
+    // The destructor also calls shut_down(), when the node is gone or was never created.
+    if (const Callback cancel_jobs = std::exchange(cancel_jobs_, nullptr); cancel_jobs && is_running_) cancel_jobs();
     for (EventLoop& loop : network_loops_) loop.stop();
     for (std::thread& thread : std::exchange(network_threads_, {})) thread.join();
     for (EventLoop& loop : network_loops_) loop.shut_down();
