@@ -1,4 +1,4 @@
-"""`audit` and `diagnose` with an older or outdated /v1/status."""
+"""`audit` and `diagnose` with an older or outdated /v1/status, or a failed request."""
 
 import contextlib
 import json
@@ -9,11 +9,12 @@ from harness import SMALL_CLUSTER, ClusterTestCase, Command, send_http_request, 
 
 
 @contextlib.contextmanager
-def start_status_proxy(url, modify_status):
-    """Yields the URL of a proxy for `url` that calls `modify_status` on each body of /v1/status."""
+def start_status_proxy(url, modify_status=dict, is_refused=lambda path: False):
+    """Yields the URL of a proxy for `url` that calls `modify_status` on each body of /v1/status, and answers 503 to a
+    request whose path `is_refused`."""
     class StatusProxy(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            code, body = send_http_request(url + self.path)
+            code, body = (503, "rate limit") if is_refused(self.path) else send_http_request(url + self.path)
             if self.path == "/v1/status":
                 modify_status(body)
             content = json.dumps(body).encode()
@@ -58,3 +59,12 @@ class StatusReaderTest(ClusterTestCase):
         self.assertIn("became final", output)
         self.assertNotIn("Missing: .", output)
         self.assertNotIn(" 0.0% of the stake", output)
+
+    def test_diagnosis_with_a_failed_request_is_not_healthy(self):
+        url = self.cluster.get_node("producer-0")["url"]
+        self.wait_for_status(url, "a block is final", lambda status: status["finalized_height"] > 0)
+        for prefix in ("/v1/absent-members", "/v1/blocks/"):
+            with self.subTest(prefix), start_status_proxy(url, is_refused=lambda path: prefix in path) as proxy:
+                diagnosis = Command("diagnose", "--json", urls=proxy).wait_for_result()
+                self.assertIn("report_incomplete", [finding["code"] for finding in diagnosis["findings"]])
+                self.assertNotEqual(diagnosis["state"], "healthy")

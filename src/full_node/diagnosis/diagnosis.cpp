@@ -22,8 +22,8 @@ namespace {
 const NodeReport* find_reference_producer(std::span<const NodeReport> reports) {
   const auto get_priority = [](const NodeReport& report) {
     return std::tuple(report.status.contains("holder_count"), get_number(report, "starting") == 0,
-                      get_number(report, "finalized_height"), get_number(report, "attesting_new_blocks"),
-                      get_number(report, "connected_prover_threads") > 0,
+                      report.failed_path.empty(), get_number(report, "finalized_height"),
+                      get_number(report, "attesting_new_blocks"), get_number(report, "connected_prover_threads") > 0,
                       get_number(report, "finalized_height_age_ms"));
   };
   const auto best = std::ranges::max_element(reports, {}, get_priority);
@@ -271,6 +271,22 @@ std::optional<Finding> find_expiring_certificates(std::span<const NodeReport> re
                  names};
 }
 
+std::optional<Finding> find_incomplete_reports(std::span<const NodeReport> reports) {
+  std::vector<std::string> names;
+  std::string_view path;
+  for (const NodeReport& report : reports) {
+    if (report.failed_path.empty()) continue;
+    names.push_back(get_node_name(report));
+    path = report.failed_path;
+  }
+  if (names.empty()) return std::nullopt;
+  return Finding{"report_incomplete",
+                 fmt::format("Requests such as GET {} failed at {}, so a fault may be missing here. Check the load and "
+                             "any proxy, and try again.",
+                             path, format_names(names)),
+                 names};
+}
+
 }  // namespace
 
 Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_duration) {
@@ -309,6 +325,7 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
   for (Finding& finding : list_member_findings(reports)) diagnosis.findings.push_back(std::move(finding));
   for (Finding& finding : list_object_store_findings(reports)) diagnosis.findings.push_back(std::move(finding));
   if (auto finding = find_expiring_certificates(reports)) diagnosis.findings.push_back(std::move(*finding));
+  if (auto finding = find_incomplete_reports(reports)) diagnosis.findings.push_back(std::move(*finding));
   if (const NodeReport* producer = find_reference_producer(reports)) {
     Examination(reports, *producer, stall_duration).complete_diagnosis(diagnosis);
     return diagnosis;

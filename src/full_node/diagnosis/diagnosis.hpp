@@ -20,6 +20,8 @@ struct NodeReport {
   boost::json::object absent_members;
   /// In hexadecimal, by height: the hash of the node's last final header, and of some at other nodes' last heights.
   std::map<uint64_t, std::string> header_hashes;
+  /// Of a request that got no answer although /v1/status did; empty if the report is complete.
+  std::string failed_path;
 };
 
 /// Queries the nodes at `urls`, such as "http://192.0.2.1:8000", in parallel.

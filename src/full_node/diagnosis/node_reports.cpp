@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <boost/json/parse.hpp>
+#include <thread>
+
 #include "base/parallel.hpp"
 #include "diagnosis/report_fields.hpp"
 #include "net/http_json.hpp"
@@ -10,6 +13,27 @@ namespace {
 constexpr Duration request_timeout = 3s;
 constexpr unsigned query_thread_count = 64;
 constexpr unsigned report_attempt_count_max = 3;
+constexpr unsigned request_attempt_count_max = 4;
+constexpr Duration retry_interval = 250ms;
+
+/// Returns the body of the node's answer, which is empty if the node reports a problem and `allows_problem`. Without an
+/// answer, such as behind a proxy's rate limit, it sets report.failed_path.
+boost::json::object fetch_report_part(const std::string& url, const std::string& path, bool allows_problem,
+                                      NodeReport& report) {
+  const auto deadline = std::chrono::steady_clock::now() + request_timeout;
+  for (unsigned attempt = 1;; ++attempt) {
+    const HttpResponse response = fetch_url(url + path, request_timeout).value_or(HttpResponse{});
+    std::error_code error;
+    if (boost::json::value body = boost::json::parse(response.body, error); body.is_object()) {
+      if (response.status == 200) return std::move(body.get_object());
+      if (allows_problem && response.status != 429 && body.get_object().contains("code")) return {};
+    }
+    if (attempt == request_attempt_count_max || std::chrono::steady_clock::now() >= deadline) break;
+    std::this_thread::sleep_for(retry_interval);
+  }
+  report.failed_path = path;
+  return {};
+}
 
 /// Returns true if stake_online and the stake of the absent members add up to stake_total.
 bool has_consistent_stake(const NodeReport& report) {
@@ -25,8 +49,8 @@ NodeReport fetch_node_report(const std::string& url) {
   for (unsigned attempt = 0; attempt < report_attempt_count_max; ++attempt) {
     report = {.status = fetch_json_object(url + "/v1/status", request_timeout)};
     if (get_string_member(report.status, "role") != "producer") break;
-    report.absent_members = fetch_json_object(url + "/v1/absent-members", request_timeout);
-    if (has_consistent_stake(report)) break;
+    report.absent_members = fetch_report_part(url, "/v1/absent-members", /*allows_problem=*/false, report);
+    if (!report.failed_path.empty() || has_consistent_stake(report)) break;
   }
   return report;
 }
@@ -54,14 +78,13 @@ void select_compared_heights(std::span<NodeReport> reports) {
   }
 }
 
-void fetch_header_hashes(const std::string& url, std::map<uint64_t, std::string>& header_hashes) {
-  for (auto& [height, hash] : header_hashes) {
-    const std::string header_url = fmt::format("{}/v1/blocks/{}?allow_stale=true", url, height);
-    const auto deadline = std::chrono::steady_clock::now() + request_timeout;
-    hash = get_string_member(fetch_json_object(header_url, request_timeout), "header_hash");
-    if (std::chrono::steady_clock::now() >= deadline) break;
+void fetch_header_hashes(const std::string& url, NodeReport& report) {
+  for (auto& [height, hash] : report.header_hashes) {
+    if (!report.failed_path.empty()) break;
+    const std::string path = fmt::format("/v1/blocks/{}?allow_stale=true", height);
+    hash = get_string_member(fetch_report_part(url, path, /*allows_problem=*/true, report), "header_hash");
   }
-  std::erase_if(header_hashes, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(report.header_hashes, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace
@@ -72,7 +95,7 @@ std::vector<NodeReport> fetch_node_reports(std::span<const std::string> urls) {
                   [&](size_t index) { reports[index] = fetch_node_report(urls[index]); });
   select_compared_heights(reports);
   run_in_parallel(urls.size(), query_thread_count,
-                  [&](size_t index) { fetch_header_hashes(urls[index], reports[index].header_hashes); });
+                  [&](size_t index) { fetch_header_hashes(urls[index], reports[index]); });
   return reports;
 }
 
