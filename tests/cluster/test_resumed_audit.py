@@ -3,7 +3,7 @@
 import re
 import threading
 
-from harness import TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, Command, wait_until
 from membership_case import MembershipTestCase
 
 
@@ -27,10 +27,8 @@ class ResumedAuditTest(MembershipTestCase):
         for key in ("transaction_count", "state_root", "supply", "checkpoint", "validator_count"):
             self.assertEqual(previous[key], full_audit[key])
 
-    def test_following_audit_outlasts_an_epoch_and_an_outage(self):
-        self.start_cluster()
-        state_directory = self.get_path("audit-state")
-        follower = self.cluster.start_command("audit", follow=True, state_directory=state_directory)
+    def watch_follower(self, follower):
+        """Returns a function that waits for a line of the progress of `follower`."""
         watchdog = threading.Timer(2 * TIMEOUT_SECONDS, follower.process.kill)
         watchdog.start()
         self.addCleanup(watchdog.cancel)
@@ -39,6 +37,31 @@ class ResumedAuditTest(MembershipTestCase):
             matches = (re.match(pattern, line) for line in follower.process.stderr)
             self.assertTrue(any(match and is_accepted(match) for match in matches), "the audit has ended")
 
+        return wait_for_line
+
+    def test_following_audit_outlasts_all_holders_of_the_genesis(self):
+        self.start_cluster(producers=4, provers=1, validators=4)
+        directory = self.cluster.directory
+        follower = Command("audit", "--json", follow=True, skip_validators=True, genesis=directory / "genesis.json",
+                           genesis_accounts=directory / "genesis-accounts.snapshot")
+        self.addCleanup(follower.process.kill)
+        wait_for_line = self.watch_follower(follower)
+        wait_for_line("audited")
+        for index, name in enumerate(self.list_names("producer")):
+            self.add_node("producer", failure_domain=10 + index)
+            wait_until("all nodes are ready", lambda: set(self.cluster.get_states().values()) == {"ready"})
+            wait_until(f"{name} is removed", lambda: self.cluster.start_command(
+                "cluster", "remove", name, **self.sender).wait_for_result()["ok"])
+        height = self.assert_payment_applies(self.cluster)["height"]
+        wait_for_line(r"audited (\d+)", lambda match: int(match[1]) >= height)
+        follower.process.terminate()
+        self.assertGreaterEqual(follower.wait_for_json()["finalized_height"], height)
+
+    def test_following_audit_outlasts_an_epoch_and_an_outage(self):
+        self.start_cluster()
+        state_directory = self.get_path("audit-state")
+        follower = self.cluster.start_command("audit", follow=True, state_directory=state_directory)
+        wait_for_line = self.watch_follower(follower)
         wait_for_line("audited")
         self.add_node("prover")
         self.cluster.stop()

@@ -5,6 +5,7 @@
 
 #include "audit/directory_replay.hpp"
 #include "base/hex.hpp"
+#include "chain/member_list.hpp"
 #include "cli/audit_round.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
@@ -49,9 +50,21 @@ CommandOutput describe_audit(const AuditRound& round, const Replay& replay, Heig
                    {"checked_validator_count", round.reports.checked_count}}};
 }
 
+std::vector<std::string> list_holder_addresses(const Client& client) {
+  const std::shared_ptr<const ChainContext> chain = client.get_epochs().get_chain();
+  std::vector<std::string> addresses;
+  for (const NodeId id : list_members(*chain)) {
+    if (id.role == NodeRole::producer) addresses.push_back(chain->get_address(id));
+  }
+  return addresses;
+}
+
 /// Audits in rounds until SIGINT or SIGTERM, and describes the last complete one.
-Result<CommandOutput> follow_chain(const AuditOptions& options, Result<AuditRound> round, Replay& replay) {
+Result<CommandOutput> follow_chain(AuditOptions options, Result<AuditRound> round, Replay& replay) {
   using std::chrono::steady_clock;
+  // The clients of each round start at the genesis. This one follows the hand-overs, however long a round takes.
+  const auto epoch_client = Client::create(round->chain, round->client_options);
+  PROOFLEDGER_RETURN_IF_ERROR(epoch_client);
   // A second signal ends the process at once.
   struct sigaction action{};
   action.sa_handler = [](int) { has_stop_signal = true; };
@@ -84,6 +97,7 @@ Result<CommandOutput> follow_chain(const AuditOptions& options, Result<AuditRoun
     }
     for (Duration time{}; time < follow_interval && !has_stop_signal; time += stop_poll_interval)
       std::this_thread::sleep_for(stop_poll_interval);
+    options.bootstrap_addresses = list_holder_addresses(**epoch_client);
     if (!has_stop_signal) continue;
     replay.save_state();
     if (output && !was_reverted) return *output;

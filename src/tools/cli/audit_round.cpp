@@ -86,11 +86,12 @@ Result<AuditRound> plan_audit_round(const AuditOptions& given_options, bool is_a
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   auto client_options = load_client_options(options->connection);
   PROOFLEDGER_RETURN_IF_ERROR(client_options);
+  std::ranges::copy(options->bootstrap_addresses, std::back_inserter(client_options->bootstrap_addresses));
   // The replay needs the certificates of all epochs. Reaching the checkpoint confirms every header before it.
   const std::optional<PinnedCheckpoint> checkpoint = std::exchange(client_options->settings.checkpoint, std::nullopt);
   // A stale export ends at a state that a holder proves. The validators may be ahead of every reachable block.
   const bool is_stale = options->connection.allows_stale_reads;
-  const auto holder_height = is_stale ? 0 : fetch_finalized_height(*chain, load_endpoint_options(options->connection));
+  const auto holder_height = is_stale ? 0 : fetch_finalized_height(*chain, *client_options);
   PROOFLEDGER_RETURN_IF_ERROR(holder_height);
   std::vector<std::string> urls = options->validator_urls;
   urls.insert(urls.end(), options->holder_urls.begin(), options->holder_urls.end());
@@ -146,8 +147,7 @@ Status replay_audit_round(const AuditRound& round, Replay& replay, const std::fu
                         reports.highest_epoch_url, reports.highest_epoch, last_height, replay.get_checkpoint().epoch);
     }
     std::this_thread::sleep_for(epoch_poll_interval);
-    last_height =
-        std::max(last_height, fetch_finalized_height(chain, load_endpoint_options(options.connection)).value_or(0));
+    last_height = std::max(last_height, fetch_finalized_height(chain, client_options).value_or(0));
     PROOFLEDGER_RETURN_IF_ERROR(run_replay());
   }
   if (checkpoint && !replay.has_passed(*checkpoint)) {

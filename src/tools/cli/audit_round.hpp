@@ -14,6 +14,8 @@ struct AuditOptions {
   std::vector<std::string> validator_urls;
   /// Those of the cluster, unless validator_urls was given.
   std::vector<std::string> holder_urls;
+  /// "host:port" of the holders of a later epoch, for when none of the genesis is left.
+  std::vector<std::string> bootstrap_addresses;
   uint32_t validator_sample_size = 256;
   bool skips_validators = false;
   Shard signature_shard;
