@@ -1409,6 +1409,7 @@ components:
         version: {type: [string, "null"], description: Of the running program}
         ready_releases: {type: array, items: {type: string}}
         stake: {type: string}
+        is_online: {type: [boolean, "null"], description: It answers the latest ballots}
         last_vote_time_ms: {type: [integer, "null"], description: Up to 7 s later than the vote}
         absent_ms: {type: integer, description: Time since then in which the holder saw blocks become final}
         participation: {type: [number, "null"], description: Share of about the last day in which it voted}

@@ -75,14 +75,22 @@ TEST_F(MemberTableTest, NewMemberInheritsNothingFromItsSlot) {
   EXPECT_FALSE(table.get_records().contains(chain.get_identity_key(validator)));
 }
 
-TEST_F(MemberTableTest, OnlyALaterReportReplacesOneUnlessThatIsFromTheFuture) {
+TEST_F(MemberTableTest, OnlyALaterReportReplacesOne) {
   table.set_report(chain, make_report(2000));
   EXPECT_EQ(sum_member_stakes(chain, table).at("stake_ready_for_0.4"), 1);
-  EXPECT_FALSE(table.is_report_new(chain, make_report(1000), 3000));
-  EXPECT_TRUE(table.is_report_new(chain, make_report(2001), 3000));
-  EXPECT_FALSE(table.is_report_new(chain, make_report(UINT64_MAX), 3000));
-  table.set_report(chain, make_report(UINT64_MAX));
-  EXPECT_TRUE(table.is_report_new(chain, make_report(1000), 3000));
+  EXPECT_FALSE(table.is_report_new(chain, make_report(1000)));
+  EXPECT_FALSE(table.is_report_new(chain, make_report(2000)));
+  EXPECT_TRUE(table.is_report_new(chain, make_report(2001)));
+}
+
+TEST_F(MemberTableTest, OfflineStakeIsNotReadyEvenInAHalt) {
+  table.set_report(chain, make_report(1));
+  EXPECT_EQ(table.is_online(chain.get_identity_key(validator)), std::nullopt);
+  run_for(2s, true);
+  EXPECT_EQ(sum_member_stakes(chain, table).at("stake_ready_for_0.4"), 1);
+  run_for(2s, false, /*is_finalizing=*/false);
+  EXPECT_EQ(table.is_online(chain.get_identity_key(validator)), false);
+  EXPECT_FALSE(sum_member_stakes(chain, table).contains("stake_ready_for_0.4"));
 }
 
 TEST_F(MemberTableTest, RelayCannotAlterAReport) {

@@ -14,7 +14,8 @@ std::optional<double> compute_participation(const MemberRecord& record) {
   return std::min(1.0, static_cast<double>(record.voted_us) / static_cast<double>(record.observed_us));
 }
 
-boost::json::object describe_member(const ChainContext& chain, NodeId id, const MemberRecord& record) {
+boost::json::object describe_member(const ChainContext& chain, NodeId id, const MemberTable& table) {
+  const MemberRecord& record = table.get_record(chain.get_identity_key(id));
   const MemberReport report = record.report.value_or(MemberReport());
   boost::json::object member{{"name", format_node_id(id)},
                              {"version", record.report ? boost::json::value(report.version) : nullptr},
@@ -22,6 +23,8 @@ boost::json::object describe_member(const ChainContext& chain, NodeId id, const 
   if (id.role != NodeRole::validator) return member;
   const std::optional<double> participation = compute_participation(record);
   member["stake"] = write_json(chain.membership.validators[id.index].stake);
+  const std::optional<bool> is_online = table.is_online(chain.get_identity_key(id));
+  member["is_online"] = is_online ? boost::json::value(*is_online) : nullptr;
   member["last_vote_time_ms"] = record.last_vote_time_ms != 0 ? boost::json::value(record.last_vote_time_ms) : nullptr;
   member["absent_ms"] = record.absent_ms;
   member["participation"] = participation ? boost::json::value(*participation) : nullptr;
@@ -34,8 +37,7 @@ std::string format_members_json(const ChainContext& chain, const MemberTable& ta
   boost::json::array validators;
   boost::json::array servers;
   for (const NodeId id : list_members(chain)) {
-    (id.role == NodeRole::validator ? validators : servers)
-        .push_back(describe_member(chain, id, table.get_record(chain.get_identity_key(id))));
+    (id.role == NodeRole::validator ? validators : servers).push_back(describe_member(chain, id, table));
   }
   return boost::json::serialize(boost::json::object{{"chain_id", format_hex(chain.chain_id)},
                                                     {"epoch", chain.membership.epoch},
@@ -74,7 +76,7 @@ std::map<std::string, uint64_t> sum_member_stakes(const ChainContext& chain, con
   for (const ValidatorMember& validator : chain.membership.validators) {
     const MemberRecord& record = table.get_record(validator.identity_key);
     if (std::cmp_greater_equal(record.absent_ms, 24h / 1ms)) absent_stake += validator.stake;
-    if (!record.report) continue;
+    if (!record.report || !table.is_online(validator.identity_key).value_or(record.absent_ms == 0)) continue;
     for (const ReleaseNumber release : record.report->ready_releases) {
       if (release > chain.membership.release) ready_stakes[release] += validator.stake;
     }

@@ -55,14 +55,22 @@ void MemberService::on_disconnected(NodeId peer) {
   node_handler_->on_disconnected(peer);
 }
 
-void MemberService::add_reports(NodeId sender, std::vector<MemberReport> reports) {
+std::vector<MemberReport> MemberService::add_reports(NodeId sender, std::vector<MemberReport> reports) {
   const std::shared_ptr<const ChainContext> chain = node_.get_epochs().get_chain();
-  const uint64_t wall_time_ms = runtime_.scheduler.get_wall_time_ms();
+  std::vector<MemberReport> superseding;
   std::map<NodeId, MemberReport>& unverified = unverified_reports_[sender];
   for (MemberReport& report : reports) {
-    if (sender.role != NodeRole::producer && unverified.size() >= relayed_report_count_max) return;
-    if (table_.is_report_new(*chain, report, wall_time_ms)) unverified[report.node] = std::move(report);
+    if (sender.role != NodeRole::producer && unverified.size() >= relayed_report_count_max) break;
+    if (table_.is_report_new(*chain, report)) {
+      unverified[report.node] = std::move(report);
+      continue;
+    }
+    // A holder forwards no answer to another member.
+    if (!chain->is_member(report.node) || (sender.role == NodeRole::producer && report.node != sender)) continue;
+    const std::optional<MemberReport>& stored = table_.get_record(chain->get_identity_key(report.node)).report;
+    if (stored && stored->node == report.node && *stored != report) superseding.push_back(*stored);
   }
+  return superseding;
 }
 
 void MemberService::run_tick() {
@@ -100,7 +108,7 @@ void MemberService::verify_reports() {
         is_verifying_ = false;
         std::vector<MemberReport> forwarded;
         for (const auto& [report, is_from_holder] : authentic) {
-          if (!table_.is_report_new(*chain, report, runtime_.scheduler.get_wall_time_ms())) continue;
+          if (!table_.is_report_new(*chain, report)) continue;
           table_.set_report(*chain, report);
           if (!is_from_holder) forwarded.push_back(report);
         }

@@ -15,7 +15,8 @@ class MemberService final : public TransportHandler {
   MemberService(const Runtime& runtime, const LedgerNode& node, std::shared_ptr<TransportHandler> node_handler,
                 const std::filesystem::path& data_directory);
 
-  void add_reports(NodeId sender, std::vector<MemberReport> reports);
+  /// Returns the stored reports that supersede some of `reports`, for their members to sign above them.
+  std::vector<MemberReport> add_reports(NodeId sender, std::vector<MemberReport> reports);
   /// Serves GET /v1/members and GET /metrics/validators.
   bool handle_request(const HttpRequest& request, const HttpResponder& respond) const;
   /// Stores the table now. A validator that lacks the next release cannot repeat its report. The node must have

@@ -1,15 +1,11 @@
 #include "producer/member_table.hpp"
 
-#include <set>
-
 namespace proofledger {
 namespace {
 
 constexpr Duration participation_time_constant = 24h;
 /// An idle ledger finalizes a block at least every 5 s, so a longer interval is a halt or a pause of this process.
 constexpr Duration progress_interval_max = 10s;
-/// A report that is this far ahead must not block those that follow the correction of its member's clock.
-constexpr uint64_t clock_error_max_ms = 3'600'000;
 
 uint64_t get_number(const NodeStatus& status, const char* name) {
   const auto entry = status.numbers.find(name);
@@ -43,11 +39,14 @@ void MemberTable::add_sample(const ChainContext& chain, const NodeStatus& status
 
   std::set<NodeId> absent_ids;
   for (const AbsentMember& member : status.absent_members) absent_ids.insert(member.id);
+  absent_keys_.reset();
+  if (ballot_count > 0 && get_number(status, "starting") == 0) absent_keys_.emplace();
   for (NodeId id = make_validator_id(0); id.index < chain.membership.validators.size(); ++id.index) {
     if (!chain.is_member(id)) continue;
     MemberRecord& record = records_[chain.get_identity_key(id)];
     const bool has_voted = !absent_ids.contains(id);
     add_interval(record, interval, has_voted);
+    if (!has_voted && absent_keys_) absent_keys_->insert(chain.get_identity_key(id));
     if (!has_voted || !has_new_ballot) continue;
     record.last_vote_time_ms = wall_time_ms;
     record.absent_ms = 0;
@@ -60,14 +59,10 @@ void MemberTable::remove_former_members(const ChainContext& chain) {
   records_ = std::move(records);
 }
 
-bool MemberTable::is_report_new(const ChainContext& chain, const MemberReport& report, uint64_t wall_time_ms) const {
+bool MemberTable::is_report_new(const ChainContext& chain, const MemberReport& report) const {
   if (!chain.is_member(report.node)) return false;
   const std::optional<MemberReport>& stored = get_record(chain.get_identity_key(report.node)).report;
-  if (!stored) return true;
-  const auto get_priority = [&](uint64_t time_ms) {
-    return std::pair(time_ms <= wall_time_ms + clock_error_max_ms, time_ms);
-  };
-  return get_priority(report.time_ms) > get_priority(stored->time_ms);
+  return !stored || report.time_ms > stored->time_ms;
 }
 
 void MemberTable::set_report(const ChainContext& chain, const MemberReport& report) {
@@ -78,6 +73,11 @@ const MemberRecord& MemberTable::get_record(const PublicKey& identity_key) const
   static const MemberRecord empty_record;
   const auto entry = records_.find(identity_key);
   return entry == records_.end() ? empty_record : entry->second;
+}
+
+std::optional<bool> MemberTable::is_online(const PublicKey& identity_key) const {
+  if (!absent_keys_) return std::nullopt;
+  return !absent_keys_->contains(identity_key);
 }
 
 }  // namespace proofledger

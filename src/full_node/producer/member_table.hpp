@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "chain/member_list.hpp"
 #include "node/member_report.hpp"
@@ -30,18 +31,22 @@ class MemberTable {
   /// Takes a producer's `status` about once a second, and drops the records of former members.
   void add_sample(const ChainContext& chain, const NodeStatus& status, TimePoint time, uint64_t wall_time_ms);
   /// Returns true if `report` would replace the stored one of its member.
-  bool is_report_new(const ChainContext& chain, const MemberReport& report, uint64_t wall_time_ms) const;
+  bool is_report_new(const ChainContext& chain, const MemberReport& report) const;
   /// `report` must be authentic.
   void set_report(const ChainContext& chain, const MemberReport& report);
 
   const MemberRecords& get_records() const { return records_; }
   /// Returns an empty record for an unknown key.
   const MemberRecord& get_record(const PublicKey& identity_key) const;
+  /// Returns whether a validator answered the latest ballots, also in a halt; nothing before the producer can tell.
+  std::optional<bool> is_online(const PublicKey& identity_key) const;
 
  private:
   void remove_former_members(const ChainContext& chain);
 
   MemberRecords records_;
+  /// Of the validators that were absent in the last sample.
+  std::optional<std::set<PublicKey>> absent_keys_;
   Epoch epoch_ = 0;
   uint64_t ballot_count_ = 0;
   Height finalized_height_ = 0;

@@ -43,7 +43,7 @@ struct DaemonNode {
   /// Optional. Completes the status of `node`.
   std::function<void(NodeStatus&)> add_status;
   /// Only on a holder. See ReportSender.
-  std::function<void(NodeId sender, std::vector<MemberReport>)> on_member_reports;
+  std::function<std::vector<MemberReport>(NodeId sender, std::vector<MemberReport>)> on_member_reports;
   /// Optional. With it, the process switches to another release without destroying `node`, which can be slow.
   const EpochSource* epochs = nullptr;
   /// Required with `epochs`. Runs after the node has stopped, and before `dependencies` is destroyed. Returns the epoch

@@ -8,7 +8,7 @@ namespace proofledger {
 /// What a member says of its programs. It informs governance, and takes part in no rule.
 struct MemberReport {
   NodeId node;
-  /// Of the member's clock. It only orders the reports of one member.
+  /// Only orders the reports of one member: its clock, or 1 more than that of an earlier report if that is higher.
   uint64_t time_ms = 0;
   /// Of the running program.
   std::string version;

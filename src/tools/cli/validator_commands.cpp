@@ -9,6 +9,9 @@
 namespace proofledger {
 namespace {
 
+/// A holder that is cut off sees no new ballot, and so keeps every validator online. absent_ms is then decisive.
+constexpr uint64_t online_absent_ms_max = 10'000;
+
 struct ListOptions {
   ConnectionOptions connection;
   std::vector<std::string> urls;
@@ -44,11 +47,14 @@ CommandOutput describe_overview(const MemberOverview& overview) {
   boost::json::array validators;
   std::map<std::string, uint64_t> ready_stakes;
   uint64_t total_stake = 0;
+  uint64_t offline_stake = 0;
   for (const MemberStatus& validator : overview.validators) {
+    const bool is_online = validator.is_online.value_or(true) && validator.absent_ms <= online_absent_ms_max;
     validators.push_back({{"name", validator.name},
                           {"stake", validator.stake},
                           {"version", write_nullable(validator.version)},
                           {"ready_releases", boost::json::value_from(validator.ready_releases)},
+                          {"is_online", is_online},
                           {"last_vote_time_ms", write_nullable(validator.last_vote_time_ms)},
                           {"absent_ms", validator.absent_ms},
                           {"participation", write_nullable(validator.participation)}});
@@ -58,15 +64,23 @@ CommandOutput describe_overview(const MemberOverview& overview) {
                    validator.last_vote_time_ms ? format_utc_time(*validator.last_vote_time_ms) : "-",
                    validator.participation ? fmt::format("{:.1f}%", 100 * *validator.participation) : "-");
     total_stake += validator.stake;
-    for (const std::string& release : validator.ready_releases) ready_stakes[release] += validator.stake;
+    if (!is_online) offline_stake += validator.stake;
+    for (const std::string& release : validator.ready_releases)
+      ready_stakes[release] += is_online ? validator.stake : 0;
   }
+  const auto compute_percent = [&](uint64_t stake) {
+    return 100 * static_cast<double>(stake) / static_cast<double>(std::max<uint64_t>(total_stake, 1));
+  };
   output.json["validators"] = std::move(validators);
   output.text += fmt::format("Epoch {} runs release {}.\n", overview.epoch, overview.release);
   boost::json::object& percents = output.json["ready_stake_percent"].emplace_object();
   for (const auto& [release, stake] : ready_stakes) {
-    const double percent = 100 * static_cast<double>(stake) / static_cast<double>(std::max<uint64_t>(total_stake, 1));
-    percents[release] = percent;
-    output.text += fmt::format("Release {} is ready on {:.1f}% of the stake.\n", release, percent);
+    percents[release] = compute_percent(stake);
+    output.text += fmt::format("Release {} is ready on {:.1f}% of the stake.\n", release, compute_percent(stake));
+  }
+  if (offline_stake > 0) {
+    output.text += fmt::format("{:.1f}% of the stake is offline, and counts as ready for no release.\n",
+                               compute_percent(offline_stake));
   }
   return output;
 }

@@ -30,6 +30,9 @@ std::vector<Observation> read_members(const boost::json::object& answer, std::st
       status.ready_releases.push_back(make_printable(release.as_string()));
     }
     status.stake = parse_decimal(get_string_member(member, "stake")).value_or(0);
+    if (const auto* value = member.if_contains("is_online"); value != nullptr && value->is_bool()) {
+      status.is_online = value->get_bool();
+    }
     status.last_vote_time_ms = find_number_member(member, "last_vote_time_ms");
     if (status.last_vote_time_ms) vote_age_ms = time_ms - std::min(time_ms, *status.last_vote_time_ms);
     status.absent_ms = find_number_member(member, "absent_ms").value_or(0);
@@ -50,6 +53,7 @@ void merge_observation(Observation& merged, const Observation& other) {
       return std::ranges::count(other.status.ready_releases, release) == 0;
     });
   }
+  status.is_online = std::max(status.is_online, other.status.is_online);
   status.last_vote_time_ms = std::max(status.last_vote_time_ms, other.status.last_vote_time_ms);
   status.absent_ms = std::max(status.absent_ms, other.status.absent_ms);
   status.participation = std::max(status.participation, other.status.participation);

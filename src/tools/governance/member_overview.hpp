@@ -17,6 +17,8 @@ struct MemberStatus {
   std::vector<std::string> ready_releases;
   // Only for validators.
   uint64_t stake = 0;
+  /// Whether any holder has its votes on the latest ballots; nothing if none can tell yet.
+  std::optional<bool> is_online;
   std::optional<uint64_t> last_vote_time_ms;
   /// The longest absence that a holder has observed, but no more than the time since any holder saw a vote.
   uint64_t absent_ms = 0;
