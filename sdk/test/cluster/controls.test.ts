@@ -141,7 +141,7 @@ void describe("signers and key recovery", { concurrency: true }, () => {
     context.after(() => browser.close());
     await waitForResult(
       page,
-      /Signers2 of 3.*limit100\.00 USD.*payments60\.00 USD.*60,000 ms and 12 blocks.*unless the owner cancels/,
+      /Signers2 of 3.*limit100\.00 USD.*payments60\.00 USD.*1 min and 12 blocks.*unless the owner cancels/,
     );
     await saveScreenshot(page, "controls");
     await page.locator("#result tr", { hasText: "Set signers" }).getByRole("link").first().click();

@@ -167,7 +167,7 @@ void describe("the explorer's answers", () => {
     await waitForResult(page, "Final balance");
     await page.locator("#result dl code").selectText();
     const selection = await page.evaluate<string>("String(getSelection())");
-    assert.equal(selection.length, 64);
+    assert.match(selection, /^plpub-[0-9a-f]{64}-[0-9a-f]{8}$/);
     const balanceText = await page.locator("#result dd").first().innerText();
     await waitUntil(async () => (await page.locator("#result dd").first().innerText()) !== balanceText);
     assert.equal(await page.evaluate<string>("String(getSelection())"), selection);

@@ -109,11 +109,11 @@ void describe("reservations", { concurrency: true }, () => {
     context.after(() => browser.close());
     await waitForResult(page, /Available balance999,900\.00 USD.*Open reservations1, for 100\.00 USD/);
     await wallet.captureReservation({ reservation, amount: "60" });
-    await waitForResult(page, /Capture reservationINV-7Applied.60\.00 USD/);
+    await waitForResult(page, /Capture reservation60\.00 USD paid, 40\.00 USD releasedINV-7Applied.60\.00 USD/);
     await saveScreenshot(page, "reservations");
     await page.locator("#result tr", { hasText: "Capture" }).getByRole("link").first().click();
     await waitForResult(page, /Amount60\.00 USDReserved amount100\.00 USD/);
     await page.locator("#result a[href*=payment-id]").first().click();
-    await waitForResult(page, /OperationReserve.*Valid for3,600,000 ms/);
+    await waitForResult(page, /OperationReserve.*Valid for1 h/);
   });
 });

@@ -3,13 +3,18 @@
 import { fetchPaymentData } from "./api.js";
 import { createCode, createElement } from "./dom.js";
 import { createAccountLink } from "./entries.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatExactDuration, formatPublicKey, formatTime } from "./format.js";
+
+/** @param {string} key In hexadecimal. */
+function createKeyCode(key) {
+  return createCode(formatPublicKey(key));
+}
 
 /** @param {any} policy A RecoveryPolicy of the HTTP API. */
 function describeRecoveryPolicy(policy) {
   return {
     "Recovery account": createAccountLink(policy.recovery_account),
-    "Recovery delay": `${formatCount(BigInt(policy.delay_ms))} ms and ${formatCount(policy.delay_block_count)} blocks`,
+    "Recovery delay": `${formatExactDuration(policy.delay_ms)} and ${formatCount(policy.delay_block_count)} blocks`,
   };
 }
 
@@ -25,11 +30,11 @@ function describeSignerPolicy({ keys, threshold, hot_key_period_ms: periodMs }, 
     ...Object.fromEntries(
       keys.map((/** @type {string} */ signer, /** @type {number} */ index) => [
         `Signer ${index + 1}`,
-        createCode(signer),
+        createKeyCode(signer),
       ]),
     ),
-    "Hot key": hasHotKey ? createCode(key) : "None",
-    "Hot key's limit": hasHotKey ? `${limitText} every ${formatCount(BigInt(periodMs))} ms` : undefined,
+    "Hot key": hasHotKey ? createKeyCode(key) : "None",
+    "Hot key's limit": hasHotKey ? `${limitText} every ${formatExactDuration(periodMs)}` : undefined,
   };
 }
 
@@ -49,7 +54,7 @@ export async function describeAccountControls({ key, controls: { signers, recove
   return {
     ...(signers
       ? describeSignerPolicy(signers.policy, key, formatMoney(signers.policy.hot_key_limit))
-      : { "Public key": createCode(key) }),
+      : { "Public key": createKeyCode(key) }),
     "Hot key's payments": hasSpent
       ? `${formatMoney(signers.spent_amount)} in the period from ${formatTime(Number(signers.period_start_ms))}`
       : undefined,
@@ -61,7 +66,7 @@ export async function describeAccountControls({ key, controls: { signers, recove
         "warning",
         `The key can be replaced from ${formatTime(Number(request.due_time_ms))} and height ${formatCount(BigInt(request.due_height))} on, unless the owner cancels`,
       ),
-    "Requested key": request && createCode(request.new_key),
+    "Requested key": request && createKeyCode(request.new_key),
   };
 }
 
@@ -72,13 +77,13 @@ export async function describeAccountControls({ key, controls: { signers, recove
 export function describeTransactionControls({ operation: { kind, policy, new_key: key }, approvals = [] }, limitText) {
   const hasSigners = kind === "set_signers" && policy.threshold > 0;
   return {
-    ...(hasSigners ? describeSignerPolicy(policy, key, limitText) : { "New key": key && createCode(key) }),
+    ...(hasSigners ? describeSignerPolicy(policy, key, limitText) : { "New key": key && createKeyCode(key) }),
     ...(kind === "set_recovery" && { "Recovery account": "None" }),
     ...(policy?.delay_ms && describeRecoveryPolicy(policy)),
     ...Object.fromEntries(
       approvals.map((/** @type {any} */ approval, /** @type {number} */ index) => [
         `Approval ${index + 1}`,
-        createCode(approval.public_key),
+        createKeyCode(approval.public_key),
       ]),
     ),
   };

@@ -68,12 +68,15 @@ export async function runDashboard() {
 async function updateDashboard() {
   const status = await fetchJson("v1/status").catch(() => undefined);
   const isReplica = status?.role === "replica";
-  const diagnosis = isReplica ? undefined : await fetchJson("v1/diagnosis").catch(() => undefined);
+  const diagnosis =
+    isReplica || status === undefined ? undefined : await fetchJson("v1/diagnosis").catch(() => undefined);
   const [className, health] = describeHealth(status, diagnosis);
   getElement("health").className = className;
   replaceChangedContent(getElement("health"), new Text(health));
   showDiagnosis(diagnosis, className);
-  getElement("dashboard").classList.toggle("stale", status === undefined);
+  for (const id of ["dashboard", "node"]) getElement(id).classList.toggle("stale", status === undefined);
+  const updatesBlocks = status?.serving && !getElement("blocks").hidden;
+  if (!updatesBlocks) markBlocksStale();
   if (status === undefined) return;
 
   if (samples.push(status) > sampleCountMax) samples.shift();
@@ -84,7 +87,7 @@ async function updateDashboard() {
   const [shownStages, shownMetrics] = isReplica ? [replicaStages, replicaMetrics] : [stages, metrics];
   getElement("pipeline").replaceChildren(...shownStages.map((stage) => createStage(stage, status)));
   getElement("metrics").replaceChildren(...shownMetrics.map((metric) => createMetric(metric, status)));
-  if (status.serving && !getElement("blocks").hidden) await updateLatestBlocks(status.finalized_height);
+  if (updatesBlocks) await updateLatestBlocks(status.finalized_height);
 }
 
 /**
@@ -171,6 +174,11 @@ function createShape(tagName, attributes) {
   return shape;
 }
 
+function markBlocksStale() {
+  getElement("blocks").classList.add("stale");
+  getElement("blocks").querySelector("h2")?.replaceChildren("Final blocks, not up to date");
+}
+
 /** @param {number} finalizedHeight */
 async function updateLatestBlocks(finalizedHeight) {
   const heights = Array.from(
@@ -178,10 +186,10 @@ async function updateLatestBlocks(finalizedHeight) {
     (_, index) => finalizedHeight - index,
   );
   const blocks = await Promise.all(heights.map((height) => fetchJson(`v1/blocks/${height}`))).catch(() => undefined);
+  if (blocks === undefined) return markBlocksStale();
   const section = getElement("blocks");
-  section.classList.toggle("stale", blocks === undefined);
   // Replacing a link while its button is pressed would lose the click.
-  if (blocks === undefined || section.querySelector("a:active") !== null) return;
+  if (section.querySelector("a:active") !== null) return;
   const focusedIndex = [...section.querySelectorAll("a")].findIndex((link) => link === document.activeElement);
   const table = createTable(blocks, [
     { title: "Height", render: (block) => createLink(formatCount(block.height), "block", block.height) },
@@ -189,6 +197,7 @@ async function updateLatestBlocks(finalizedHeight) {
     { title: "Time", render: (block) => formatTime(block.timestamp_ms) },
     { title: "State root", render: (block) => createCode(`${block.state_root.slice(0, 32)}…`) },
   ]);
+  section.classList.remove("stale");
   section.replaceChildren(createElement("h2", "", "Latest final blocks"), table);
   section.querySelectorAll("a")[focusedIndex]?.focus({ preventScroll: true });
 }

@@ -8,6 +8,37 @@ export function formatDuration(durationMs) {
   return durationMs < 1000 ? `${durationMs} ms` : `${(durationMs / 1000).toFixed(durationMs < 10000 ? 2 : 0)} s`;
 }
 
+/** @param {string} durationMs A decimal integer. Returns it exactly, such as "1 d 30 min". */
+export function formatExactDuration(durationMs) {
+  let remainderMs = BigInt(durationMs);
+  const parts = [];
+  for (const [unit, unitMs] of Object.entries({ d: 86_400_000n, h: 3_600_000n, min: 60_000n, s: 1000n, ms: 1n })) {
+    if (remainderMs >= unitMs) parts.push(`${formatCount(remainderMs / unitMs)} ${unit}`);
+    remainderMs %= unitMs;
+  }
+  return parts.join(" ") || "0 s";
+}
+
+/** @param {string} text Hexadecimal digits. */
+export function parseHex(text) {
+  return Uint8Array.from(text.match(/../g) ?? [], (digits) => parseInt(digits, 16));
+}
+
+/** @param {Uint8Array} bytes */
+export function formatHex(bytes) {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/** @param {string} key In hexadecimal. Returns the form that the commands print and accept, which ends in a CRC-32. */
+export function formatPublicKey(key) {
+  let checksum = ~0;
+  for (const byte of parseHex(key)) {
+    checksum ^= byte;
+    for (let bit = 0; bit < 8; bit++) checksum = (checksum >>> 1) ^ (checksum & 1 ? 0xedb88320 : 0);
+  }
+  return `plpub-${key}-${(~checksum >>> 0).toString(16).padStart(8, "0")}`;
+}
+
 /** @param {number} timeMs A leader chooses it, so it may be outside the range of Date. */
 export function formatTime(timeMs) {
   return (
@@ -32,7 +63,7 @@ export function formatAmount(minorUnits, currency, decimalCount) {
 
 /** @param {string} reference 16 bytes in hexadecimal. Returns their text if they are zero-padded printable UTF-8. */
 export function formatReference(reference) {
-  const bytes = Uint8Array.from(reference.match(/../g) ?? [], (digits) => parseInt(digits, 16));
+  const bytes = parseHex(reference);
   try {
     const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes).replace(/\0+$/, "");
     return /\p{Cc}/u.test(text) ? reference : text;

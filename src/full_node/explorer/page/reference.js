@@ -1,4 +1,6 @@
-// Computes the 16 bytes that clients sign in place of a long text. docs/reference/formats.md defines the hash.
+// Computes the hashes of docs/reference/formats.md, such as the 16 bytes that clients sign in place of a long text.
+
+import { formatHex } from "./format.js";
 
 const initialWords = [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a];
 const messagePermutation = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
@@ -48,10 +50,13 @@ function compressBlock(chainingValue, block, flags) {
 }
 
 /**
+ * Returns the first `digestSize` bytes of the hash, in hexadecimal.
+ *
  * @param {string} domain
  * @param {Uint8Array} bytes 1 to `chunkSize` of them.
+ * @param {number} digestSize
  */
-function hashReference(domain, bytes) {
+export function hashBytes(domain, bytes, digestSize) {
   let chainingValue = readWords(new TextEncoder().encode(domain), 8);
   for (let offset = 0; offset < bytes.length; offset += blockSize) {
     const startFlags = offset === 0 ? flagBits.chunkStart : 0;
@@ -60,7 +65,7 @@ function hashReference(domain, bytes) {
     chainingValue = compressBlock(chainingValue, block, flagBits.keyed | startFlags | endFlags);
   }
   const getByte = (/** @type {number} */ index) => (chainingValue[index >> 2] >>> (8 * (index % 4))) & 255;
-  return Array.from({ length: referenceSize }, (_, index) => getByte(index).toString(16).padStart(2, "0")).join("");
+  return formatHex(Uint8Array.from({ length: digestSize }, (_, index) => getByte(index)));
 }
 
 /**
@@ -72,5 +77,7 @@ function hashReference(domain, bytes) {
 export function listHashedReferences(text) {
   const bytes = new TextEncoder().encode(text);
   if (bytes.length === 0 || bytes.length > chunkSize) return [];
-  return ["proofledger payout reference", "proofledger idempotency key"].map((domain) => hashReference(domain, bytes));
+  return ["proofledger payout reference", "proofledger idempotency key"].map((domain) =>
+    hashBytes(domain, bytes, referenceSize),
+  );
 }

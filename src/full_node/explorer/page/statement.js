@@ -5,12 +5,15 @@ import { createCode, createElement, createFieldList, createLink, createTable, ge
 import { createAccountLink, createOutcome, describeEntry, listCounterparties } from "./entries.js";
 import { formatAddress, formatCount, formatName, formatTime, parseAccountId } from "./format.js";
 import { listHashedReferences, referenceSize } from "./reference.js";
+import { describeReservationEffect } from "./reservations.js";
 
 /** @typedef {{fromDate: string, toDate: string, text: string}} Filter Both dates are inclusive, in UTC. */
 
 const pageSize = 20;
 const searchPageSize = 200;
 const searchedEntryCountMax = 5000;
+/** Fewer hexadecimal digits, such as those of an account id, occur in hashes by chance. */
+const matchedDigitCountMin = 12;
 
 /** @type {{key: string, result: Awaited<ReturnType<typeof fetchRows>>} | undefined} */
 let lastSearch;
@@ -67,9 +70,7 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
         render: (row) =>
           (row.counterparties.length === 1 && createAccountLink(row.counterparties[0])) || formatName(row.kind),
       },
-      ...(rows.some((row) => row.payer !== undefined)
-        ? [{ title: "Operation", render: (/** @type {any} */ row) => formatName(row.kind) }]
-        : []),
+      ...(rows.some((row) => row.payer !== undefined) ? [{ title: "Operation", render: createOperationCell }] : []),
       { title: "Reference", render: (row) => (row.reference ? createCode(row.reference) : "") },
       { title: "Outcome", render: (row) => createOutcome(row.outcome) },
       { title: "Change", isNumber: true, render: (row) => (row.change === "0" ? "" : formatMoney(row.change)) },
@@ -80,6 +81,12 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   const newest = cursor === "" ? [] : [createLink("Newest entries", ...route)];
   const older = nextCursor === undefined ? [] : [createLink("Older entries", ...route, nextCursor)];
   yield createElement("nav", "", ...newest, ...older);
+}
+
+/** @param {{kind: string, reservationEffect?: string}} row */
+function createOperationCell({ kind, reservationEffect }) {
+  const notes = reservationEffect === undefined ? [] : [createElement("div", "note", reservationEffect)];
+  return createElement("div", "", formatName(kind), ...notes);
 }
 
 /**
@@ -152,6 +159,8 @@ async function fetchRows(accountId, query, text, firstPage) {
       const timeText = formatTime(entry.time_ms) + (entry.latest_time_ms === undefined ? "" : " (estimated)");
       const row = { ...describeEntry(entry), change, balance, timeText };
       row.counterparties = listCounterparties(row, accountId);
+      if (row.payer !== undefined && row.outcome === "applied")
+        row.reservationEffect = await describeReservationEffect(row.operation);
       row.operation = { ...row.operation.reservation, ...row.operation };
       const { reference } = row.operation;
       if (matchesText(row, text.toLowerCase()) || hashedReferences.includes(reference)) rows.push(row);
@@ -172,9 +181,10 @@ function matchesText({ counterparties, reference = "", operation }, text) {
   const names = counterparties.flatMap((accountId) => [String(accountId), formatAddress(accountId)]);
   const isUuid = /^[0-9a-f-]{36}$/.test(text);
   const referenceText = isUuid ? text.replaceAll("-", "") : text;
-  return (
-    names.includes(text) || reference.toLowerCase().includes(referenceText) || operation.reference === referenceText
-  );
+  if (names.includes(text) || operation.reference === referenceText) return true;
+  const isHexadecimal = reference === operation.reference;
+  if (isHexadecimal && text !== "" && referenceText.length < matchedDigitCountMin) return false;
+  return reference.toLowerCase().includes(referenceText);
 }
 
 /** @param {string} date It may be empty. */

@@ -4,8 +4,9 @@ import { fetchPaymentData, refreshRequest } from "./api.js";
 import { describeTransactionControls } from "./controls.js";
 import { createCode, createElement, createFieldList, createLink, createTable } from "./dom.js";
 import { createAccountLink, createBlockLink, createOutcome, describeEntry } from "./entries.js";
-import { formatAddress, formatCount, formatName, parseAccountId, parseUint64 } from "./format.js";
+import { formatAddress, formatCount, formatExactDuration, formatName, parseAccountId, parseUint64 } from "./format.js";
 import { formatAmounts } from "./money.js";
+import { describeReservationEffect, fetchReservationState } from "./reservations.js";
 
 /** @type {Record<string, string>} */
 const statusDescriptions = {
@@ -38,8 +39,14 @@ async function* renderTransaction(entry) {
     { amount: operation.policy?.hot_key_limit, currencyAccount: sender },
   ]);
   const isOpening = operation.owner_key !== undefined && entry.outcome === "applied";
+  const isApplied = entry.height !== undefined && entry.outcome === "applied";
+  const reservationState = isApplied && entry.kind === "reserve" ? await fetchReservationState(entry) : undefined;
+  const hasOwnAmount = entry.payer === undefined || entry.kind === "capture_reservation";
+  if (reservationState?.isOpen) yield refreshRequest;
   yield createFieldList({
-    Outcome: entry.height === undefined ? undefined : createOutcome(entry.outcome),
+    "Reservation state": reservationState?.content,
+    Outcome: entry.height === undefined || reservationState ? undefined : createOutcome(entry.outcome),
+    Effect: isApplied && reservation ? await describeReservationEffect(operation) : undefined,
     Block: entry.height && createBlockLink(entry.height),
     Operation: formatName(entry.kind),
     Sender: createAccountLink(sender),
@@ -47,9 +54,9 @@ async function* renderTransaction(entry) {
     Recipient: createAccountLink(entry.recipient),
     Resolver: createAccountLink(entry.resolver),
     Account: createAccountLink(entry.account),
-    Amount: amountText || undefined,
-    "Reserved amount": entry.kind === "capture_reservation" ? reservedText : undefined,
-    "Valid for": operation.valid_for_ms && `${formatCount(BigInt(operation.valid_for_ms))} ms`,
+    Amount: (hasOwnAmount && amountText) || undefined,
+    "Reserved amount": (hasOwnAmount ? reservedText : amountText) || undefined,
+    "Valid for": operation.valid_for_ms && formatExactDuration(operation.valid_for_ms),
     Reservation: reservation && createElement("code", "", createPaymentLink(reservation.payer, reservation.id)),
     Reference: entry.reference ? createCode(entry.reference) : undefined,
     "Opened account": isOpening ? createAccountLink(entry.opened_account) : undefined,
@@ -134,11 +141,13 @@ async function* renderReceipt(accountId, { transaction, proof }) {
  */
 async function* renderStatus(accountId, result) {
   const isFinal = result.status === "final";
+  // The reservation's state takes the place of "Applied", which would read as paid.
+  const hasReserved = result.state === "applied" && result.receipt?.transaction.operation.kind === "reserve";
   yield createFieldList({
     Status: isFinal
       ? createElement("span", "good", "Final")
       : createElement("span", "warning", statusDescriptions[result.status]),
-    State: stateDescriptions[result.state],
+    State: hasReserved ? undefined : stateDescriptions[result.state],
     Wallet: isFinal && result.id === undefined ? undefined : createAccountLink(accountId),
     "Valid at height": isFinal && result.state !== "failed" ? undefined : formatCount(result.finalized_height),
   });

@@ -1,6 +1,6 @@
 // The validators, as this producer has seen them.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, refreshRequest } from "./api.js";
 import { createElement, createFieldList, createLink, createTable } from "./dom.js";
 import { formatCount, formatTime, parseUint64 } from "./format.js";
 
@@ -16,24 +16,41 @@ function sumStakes(validators) {
   return validators.reduce((sum, validator) => sum + Number(validator.stake), 0);
 }
 
-/** Lists the longest absent first. */
+/** @param {any} validator Without `is_online`, the producer has just started, and knows only earlier absences. */
+function isOffline(validator) {
+  return !(validator.is_online ?? validator.absent_ms === 0);
+}
+
+/** @param {any} validator */
+function createStatus(validator) {
+  if (validator.is_online === null) return "Unknown";
+  return validator.is_online ? createElement("span", "good", "Online") : createElement("span", "error", "Offline");
+}
+
+/** Lists the offline ones first, and of those the longest absent. */
 export async function* lookUpValidators(pageText = "1") {
   const page = Math.max(1, Number(parseUint64(pageText, "page")));
   /** @type {{epoch: number, release: string, validators: any[]}} */
   const { epoch, release, validators } = await fetchJson("v1/members");
+  const { serving } = await fetchJson("v1/status");
   const readiness = [...new Set(validators.flatMap((validator) => validator.ready_releases))].map((next) => {
-    const ready = validators.filter((validator) => validator.ready_releases.includes(next));
+    const ready = validators.filter((validator) => validator.ready_releases.includes(next) && !isOffline(validator));
     return [`Ready for ${next}`, `${formatPercent(sumStakes(ready) / sumStakes(validators))} of the stake`];
   });
+  yield refreshRequest;
   yield createElement("h2", "", "Validators");
+  if (!serving) yield createElement("p", "warning", "This producer is not ready, so the table may be out of date.");
   yield createFieldList({
     Epoch: formatCount(epoch),
     Release: release,
     ...Object.fromEntries(readiness),
   });
-  validators.sort((first, second) => second.absent_ms - first.absent_ms);
+  validators.sort(
+    (first, second) => Number(isOffline(second)) - Number(isOffline(first)) || second.absent_ms - first.absent_ms,
+  );
   yield createTable(validators.slice((page - 1) * pageRowCount, page * pageRowCount), [
     { title: "Name", render: (row) => row.name },
+    { title: "Status", render: createStatus },
     {
       title: "Stake",
       isNumber: true,
@@ -54,6 +71,11 @@ export async function* lookUpValidators(pageText = "1") {
       render: (row) => (row.participation === null ? "–" : formatPercent(row.participation)),
     },
   ]);
+  yield createElement(
+    "p",
+    "note",
+    "Participation covers about the last day, and only time in which blocks became final.",
+  );
   if (page * pageRowCount < validators.length)
     yield createElement("p", "", createLink("Next page", "validators", page + 1));
 }
