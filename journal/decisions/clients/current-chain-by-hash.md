@@ -27,3 +27,6 @@ A chain that is lower than the client's head without a new generation stops it a
 a second answer waited until its timeout. A producer reads each proof from its headers, so that refusal now exposes it.
 
 It also linked by up to 1,024 headers in one request. Any request for over 16 costs 100 queries, so an exchange under a quota of one query a second timed out. Short runs are now read in pages of 16, and the limit is lower.
+
+A wallet's first payment then needed header queries on a busy chain, only to learn the account's currency and mode. That state is returned to nobody, and the ledger checks both, so above the head
+it rests on a certificate that is not void. The next read fetches a new head, so that no id proof precedes the import that the mode showed.

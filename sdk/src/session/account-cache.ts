@@ -113,7 +113,7 @@ export class AccountCache {
     if (this.#entries.size >= entryCountMax) this.#entries.clear();
     // The query can outlive the call that started it, so it has its own deadline.
     const queryScope = { deadlines: [new Deadline(this.session.timeoutMs), ...scope.deadlines] };
-    const account = this.session.fetchAccount(queryScope, accountId, timeMs);
+    const account = this.session.fetchAccount(queryScope, accountId, timeMs, true);
     const entry = { timeMs, account: account.then(selectCachedFields) };
     this.#entries.set(accountId, entry);
     entry.account.catch(() => {

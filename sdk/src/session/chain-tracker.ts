@@ -74,6 +74,8 @@ export class ChainTracker {
   #registry: FinalRegistry | undefined;
   /** The head is at or above every block that was final at this time. */
   #currentTimeMs = -Infinity;
+  /** When `acceptSigningState` last saw a block above the head. */
+  #signingStateTimeMs = anyTimeMs;
   #mismatch: LostBlockError | undefined;
   /** One of the deadlines of the last query for the head. */
   #queryDeadline: Deadline | undefined;
@@ -113,6 +115,7 @@ export class ChainTracker {
    * a read certificate, since one producer can replay an old or lost state.
    */
   async fetchHead(scope: QueryScope, timeMs = performance.now()): Promise<ChainHead> {
+    if (timeMs !== anyTimeMs) timeMs = Math.max(timeMs, this.#signingStateTimeMs);
     if (this.#currentTimeMs >= timeMs || this.#mismatch !== undefined) return this.getHead();
     for (const deadline of scope.deadlines) deadline.blockingQueries = this.#queryDeadline?.unconfirmedQueries;
     await this.#batcher.processItem({ scope, timeMs });
@@ -177,6 +180,17 @@ export class ChainTracker {
   async acceptState(producer: Producer, finality: FinalityProof, heightMin: number): Promise<void> {
     await this.acceptBlock(producer, finality);
     checkHeight(producer, new FinalBlock(finality), heightMin);
+  }
+
+  /**
+   * The same for a state that only selects what to sign, and that no call returns. Above the head, a certificate that is
+   * not void suffices, so a first payment needs no header. The next read fetches a head that includes that state.
+   */
+  async acceptSigningState(producer: Producer, finality: FinalityProof, heightMin: number): Promise<void> {
+    const [block, head] = [new FinalBlock(finality), this.getHead()];
+    if (block.height <= head.block.height || isCertificateVoid(this.chain, block, head.generations))
+      return this.acceptState(producer, finality, heightMin);
+    this.#signingStateTimeMs = performance.now();
   }
 
   /** The same for receipts, which share their header queries. It needs a head that was fetched since the start of the call. */

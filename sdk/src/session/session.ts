@@ -71,7 +71,12 @@ export class Session {
   }
 
   /** The result is at or above every block that was final at `timeMs`, and every block that the client has verified. */
-  async fetchAccount(scope: QueryScope, accountId: number, timeMs: number): Promise<AccountState> {
+  async fetchAccount(
+    scope: QueryScope,
+    accountId: number,
+    timeMs: number,
+    isForSigning = false,
+  ): Promise<AccountState> {
     const heightMin = (await this.tracker.fetchHead(scope, timeMs)).block.height;
     await this.tracker.checkAccountExists(scope, accountId);
     const queryProducer = async (producer: Producer) => {
@@ -82,7 +87,8 @@ export class Session {
       if (account.accountId !== accountId) {
         throw new VerificationError("proof_invalid", `${producer.url} did not prove account ${accountId}`);
       }
-      await this.tracker.acceptState(producer, account.proof.finality, heightMin);
+      if (isForSigning) await this.tracker.acceptSigningState(producer, account.proof.finality, heightMin);
+      else await this.tracker.acceptState(producer, account.proof.finality, heightMin);
       const pendingBalance = formatAmount(BigInt(report.pending.balance), getDecimalCount(this.chain, currency));
       return { ...account, pendingBalance };
     };
