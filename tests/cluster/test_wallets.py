@@ -73,6 +73,9 @@ class WalletTest(ClusterTestCase):
         self.assertEqual(run_command("key", "show", first_file)["public_key"], rotated["public_key"])
         self.assert_error(self.cluster.transfer(10, 1, "1", key_file=first_file, expected_exit_code=1), "wrong_key")
         self.cluster.transfer(10, 1, "1", key_file=second_file)
+        retired_files = list(self.get_path("second.key.retired").iterdir())
+        self.assertEqual([path.stat().st_mode & 0o777 for path in retired_files], [0o600] * 2)
+        self.assertIn(rotated["public_key"], [run_command("key", "show", path)["public_key"] for path in retired_files])
 
     def test_statement_lists_debits_credits_and_failures_in_each_format(self):
         first_day = datetime.datetime.now(datetime.timezone.utc).date() - datetime.timedelta(days=1)

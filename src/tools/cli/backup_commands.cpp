@@ -74,6 +74,10 @@ CommandOutput summarize_backup(const BackupReport& report) {
                     inventory.missing_block_count, inventory.missing_header_count, inventory.missing_handover_count,
                     inventory.is_snapshot_missing ? 1 : 0, inventory.corrupt_paths.size()));
   }
+  print_progress(
+      fmt::format("a restore of the whole cluster from this backup needs the governance, validator, holder and prover "
+                  "keys of epoch {}, also those that are retired later",
+                  inventory.epoch));
   return {
       .json = {{"file_count", report.manifest.size()},
                {"total_bytes", size},

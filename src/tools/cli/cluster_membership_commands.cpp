@@ -45,6 +45,8 @@ Result<CommandOutput> run_change(const LocalChangeOptions& options, bool is_addi
   const auto change = is_addition ? governance.add_node(options.addition) : governance.remove_node(options.node_name);
   PROOFLEDGER_RETURN_IF_ERROR(change);
   const std::string name = format_node_id(change->node);
+  if (!is_addition)
+    print_progress(fmt::format("keep the key of {} until every backup has reached epoch {}", name, change->epoch));
   CommandOutput output{.json = {{"name", name}}};
   if (const auto node = cluster->find_node(name)) {
     output.json = describe_node(*cluster, *node, load_process_record(cluster->layout, node->id));

@@ -1,5 +1,6 @@
 #include "chain/public_key_text.hpp"
 #include "cli/commands.hpp"
+#include "cli/retired_keys.hpp"
 #include "cli/wallet_session.hpp"
 #include "files/key_file.hpp"
 #include "net/host.hpp"
@@ -34,9 +35,8 @@ CommandOutput describe_key(const KeySeed& seed) {
 
 // The new key is on disk before the rotation is signed, and the old file is never touched. Whatever happens, one of the
 // two files has the valid key, and the same command finishes the rotation.
-Result<CommandOutput> run_rotation(const RotationOptions& options) {
-  Result<WalletSession> session =
-      load_wallet_key(options.wallet).and_then([&](const KeySeed& seed) { return open_wallet(options.wallet, seed); });
+Result<CommandOutput> run_rotation(const RotationOptions& options, const KeySeed& seed) {
+  Result<WalletSession> session = open_wallet(options.wallet, seed);
   PROOFLEDGER_RETURN_IF_ERROR(session);
   PROOFLEDGER_RETURN_IF_ERROR(
       session->wallet.prove_current_account().map([&](const FinalAccount& state) { session->state = state; }));
@@ -52,7 +52,18 @@ Result<CommandOutput> run_rotation(const RotationOptions& options) {
 
   Result<Height> height = session->state.height;
   if (new_key != session->state.account.key) {
+    // The owner signs with the new key, and a restore has returned the wallet to a retired one.
+    if (const auto path = get_retired_key_file(options.new_key_file, session->state.account.key);
+        new_key == SigningKey(seed).get_public_key() && std::filesystem::exists(path)) {
+      const Result<KeySeed> retired_seed = read_key_file(path);
+      PROOFLEDGER_RETURN_IF_ERROR(retired_seed);
+      if (SigningKey(*retired_seed).get_public_key() == session->state.account.key)
+        return run_rotation(options, *retired_seed);
+    }
     PROOFLEDGER_RETURN_IF_ERROR(key_status);
+    PROOFLEDGER_RETURN_IF_ERROR(save_retired_keys(seed, options.wallet.key_file, options.new_key_file));
+    print_progress(fmt::format("keep {} with the new key file: a restore of the cluster can lose this rotation",
+                               get_retired_key_directory(options.new_key_file).string()));
     height = session->wallet.rotate_key(new_key);
   } else if (key_status) {
     return make_error(usage_error_code, "--new-key-file {} has the key that signs the rotation",
@@ -85,8 +96,9 @@ void add_key_commands(CommandLine& command_line) {
       ->type_name("FILE");
 
   const auto options = std::make_shared<RotationOptions>();
-  CLI::App& command = command_line.add_command(group, "rotate", "Replace the key of a wallet",
-                                               [options] { return run_rotation(*options); });
+  CLI::App& command = command_line.add_command(group, "rotate", "Replace the key of a wallet", [options] {
+    return load_wallet_key(options->wallet).and_then([&](const KeySeed& seed) { return run_rotation(*options, seed); });
+  });
   add_wallet_options(command, options->wallet);
   add_signing_options(command, options->wallet);
   command.add_option("--new-key-file", options->new_key_file, "The new key; created if the file does not exist")

@@ -155,6 +155,8 @@ void append_generation(CommandOutput& output, const GenerationStart& start, cons
   output.text += fmt::format(
       "It starts generation {}: blocks above height {} may have been lost, and {} account ids are skipped.\n",
       generation.number, generation.lock_height, start.placeholder_count);
+  output.text +=
+      "Admit clients only after repeating the freezes, revocations, key changes and captures of lost blocks.\n";
   if (generation.suspends_openings) {
     output.text +=
         "No wallet can be opened until a recovery has --highest-wallet-id, the highest id that any registrar has ever "

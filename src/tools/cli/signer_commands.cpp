@@ -52,6 +52,14 @@ Status add_hot_key(const SignerOptions& options, const std::string& hot_key, con
   return {};
 }
 
+Result<CommandOutput> send_change(const SignerOptions& options, const WalletConnection& connection,
+                                  const SetSigners& change) {
+  print_progress(
+      "keep the earlier keys while the cluster has a backup from before this change: after its restore, only they can "
+      "repeat it");
+  return run_operation(options.operation, connection, {options.operation.wallet.account_id, change});
+}
+
 Result<CommandOutput> run_change(const SignerOptions& options) {
   const AccountId account_id = options.operation.wallet.account_id;
   const Result<std::vector<PublicKey>> keys = parse_signers(options);
@@ -65,15 +73,14 @@ Result<CommandOutput> run_change(const SignerOptions& options) {
   if (options.hot_key) PROOFLEDGER_RETURN_IF_ERROR(add_hot_key(options, *options.hot_key, state->currency, change));
   if (const RecoveryState* recovery = find_recovery(state->account.controls))
     print_progress(fmt::format("the recovery wallet {} can remove the signers", recovery->policy.recovery_account));
-  return run_operation(options.operation, *connection, {account_id, change});
+  return send_change(options, *connection, change);
 }
 
 Result<CommandOutput> run_removal(const SignerOptions& options) {
   const Result<PublicKey> key = parse_key_option("--public-key", options.public_key);
   PROOFLEDGER_RETURN_IF_ERROR(key);
   return connect_wallets(options.operation.wallet).and_then([&](const WalletConnection& connection) {
-    return run_operation(options.operation, connection,
-                         {options.operation.wallet.account_id, SetSigners{.new_key = *key}});
+    return send_change(options, connection, {.new_key = *key});
   });
 }
 

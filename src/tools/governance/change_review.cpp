@@ -89,6 +89,22 @@ void describe_governance(const Membership& current, const Membership& next, std:
                                 current.governance_keys.size()));
 }
 
+template <typename Member>
+bool retires_member_key(const std::vector<Member>& current, const std::vector<Member>& next) {
+  for (uint32_t index = 0; index < current.size(); ++index) {
+    if (!current[index].is_vacant() && !has_same_keys(current[index], get_slot(next, index))) return true;
+  }
+  return false;
+}
+
+/// Returns true if `next` lacks a key that a recovery in the epoch of `current` can need.
+bool retires_recovery_key(const Membership& current, const Membership& next) {
+  return retires_member_key(current.validators, next.validators) ||
+         retires_member_key(current.producers, next.producers) || retires_member_key(current.provers, next.provers) ||
+         std::ranges::any_of(current.governance_keys,
+                             [&](const PublicKey& key) { return std::ranges::count(next.governance_keys, key) == 0; });
+}
+
 void describe_stake(const ChangeDraft& draft, ChangeReview& review) {
   uint64_t removed_stake = 0;
   uint64_t added_stake = 0;
@@ -304,6 +320,12 @@ ChangeReview review_change(const ChangeDraft& draft) {
                                          describe_custody_policy(current.custody_policy)));
   }
   if (delta.governance) describe_governance(current, draft.next_membership, review.effects);
+  if (retires_recovery_key(current, draft.next_membership)) {
+    review.effects.push_back(
+        fmt::format("A restore from a backup of epoch {} or earlier still needs the retired keys. Destroy them only "
+                    "after every such backup has been replaced.",
+                    current.epoch));
+  }
 
   const auto& offline_members = draft.file.offline_members;
   if (offline_members) absent_members.insert(offline_members->begin(), offline_members->end());

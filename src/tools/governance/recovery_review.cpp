@@ -221,8 +221,9 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
   if (const uint64_t stake = review.voting_stake + review.named_stake; !chain.is_quorum(stake)) {
     review.warnings.push_back(
         {"quorum_missing", fmt::format("Only stake {} of {} can vote after the recovery, and finality needs more than "
-                                       "two-thirds. Start the other validators, with empty disks if necessary.",
-                                       stake, chain.total_stake)});
+                                       "two-thirds. Start the other validators of epoch {}, also those that were "
+                                       "removed later, with empty disks if necessary.",
+                                       stake, chain.total_stake, chain.membership.epoch)});
   }
   const Height durable_height = find_durable_height(draft);
   if (const Height lock_height = draft.get_recovery().locked_block.key.height; durable_height < lock_height) {

@@ -1,0 +1,134 @@
+"""Follows "Restoring a whole cluster" of docs/operate/backup.md, after changes of authority that the backup lacks."""
+
+import shutil
+
+from harness import run_command, wait_until
+from known_failure import expect_known_failure
+from restore_case import RestoreTestCase
+from test_access import TOPOLOGY, AccessTestCase
+
+AUTHORITY, RECOVERY_WALLET = 8, 7
+ROTATED, FROZEN, HOT, SHARED, RECOVERABLE, PAYER, PARTNER, LEGACY = range(10, 18)
+
+
+class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
+    def setUp(self):
+        topology_file = self.get_path("topology.toml")
+        topology_file.write_text(TOPOLOGY)
+        self.cluster = self.workspace.add_cluster()
+        self.cluster.run_command("genesis", topology=topology_file, wallets=100, account_mode="legacy")
+        self.registry_file = self.cluster.directory / "tokens.json"
+        self.client_token, _ = self.issue_token("client", accounts="0-99")
+        self.cluster.run_command("token", "seal")
+        self.cluster.start(host="server")
+        self.keys = {name: run_command("key", "create", self.get_path(name))["public_key"]
+                     for name in ("alice", "bob", "hot", "governance")}
+
+    def send(self, *arguments, **options):
+        """Returns the outcome of a command, or its error code."""
+        output = self.cluster.start_command(*arguments, **options).wait_for_result()
+        return output.get("outcome") or output["error"]["code"]
+
+    def pay(self, sender, **options):
+        return self.send("transfer", "--from", sender, to=2, amount="1.00", **options)
+
+    def rotate_key(self, old_name, new_name, **options):
+        self.cluster.run_command("key", "rotate", wallet=ROTATED, key_file=self.get_path(old_name),
+                                 new_key_file=self.get_path(new_name), **options)
+
+    def prepare_wallets(self):
+        run = self.cluster.run_command
+        run("key", "rotate", wallet=ROTATED, new_key_file=self.get_path("first"))
+        run("registry", "apply", add_compliance_authority=AUTHORITY)
+        run("wallet", "signers", "set", wallet=HOT, threshold=1, signer=self.keys["alice"], hot_key=self.keys["hot"],
+            limit="5000", period=86400)
+        run("wallet", "recovery", "set", wallet=RECOVERABLE, recovery_wallet=RECOVERY_WALLET, recovery_delay=3600)
+        for wallet in PAYER, PARTNER:
+            run("wallet", "enable-ids", wallet=wallet)
+        height = run("reservation", "create", "--from", PAYER, to=PARTNER, resolver=PARTNER, amount="50.00",
+                     valid_for=86400, idempotency_key="remittance")["height"]
+        wait_until("producer-0 has the reservation",
+                   lambda: self.cluster.fetch_node_status("producer-0")["finalized_height"] >= int(height))
+
+    def apply_changes(self, **options):
+        def run(*arguments, **more_options):
+            self.cluster.run_command(*arguments, **more_options, **options)
+
+        run("wallet", "freeze", wallet=FROZEN, authority=AUTHORITY)
+        run("wallet", "signers", "set", wallet=HOT, threshold=1, signer=self.keys["alice"],
+            key_file=self.get_path("alice"))
+        run("wallet", "signers", "set", wallet=SHARED, threshold=2, signer=[self.keys["alice"], self.keys["bob"]])
+        run("wallet", "recovery", "remove", wallet=RECOVERABLE)
+        run("wallet", "enable-ids", wallet=LEGACY)
+        run("reservation", "capture", "--from", PAYER, reservation="remittance")
+
+    def replace_governance_key(self):
+        """Returns the effects that the draft lists."""
+        old_key_file, change_file = self.cluster.directory / "governance.key", self.get_path("change.json")
+        draft = self.cluster.run_command("membership", "draft", change_file, add_governance_key=self.keys["governance"],
+                                         remove_governance_key=run_command("key", "show", old_key_file)["public_key"])
+        self.cluster.run_command("membership", "sign", change_file, key_file=old_key_file)
+        self.cluster.run_command("membership", "submit", change_file, "--from", 9)
+        return draft["effects"]
+
+    def install_registry(self, name):
+        shutil.copy(self.get_path(name), self.get_path("installed.json"))
+        self.get_path("installed.json").replace(self.registry_file)
+
+    def list_status_codes(self, token_file):
+        return [self.get_status_code("/v1/accounts/7", token_file, node["name"])
+                for node in self.cluster.list_nodes("producer")]
+
+    def test_restore_locks_no_funds_and_revives_no_authority(self):
+        self.prepare_wallets()
+        revoked_token, revoked_id = self.issue_token("revoked", accounts=7)
+        shutil.copy(self.registry_file, self.get_path("old-tokens.json"))
+        self.back_up_holder("producer-0")
+        self.apply_changes()
+        for old_name, new_name in ("first", "second"), ("second", "third"):
+            self.rotate_key(old_name, new_name)
+            self.get_path(old_name).unlink()
+            shutil.rmtree(self.get_path(f"{old_name}.retired"))
+        self.cluster.run_command("token", "revoke", revoked_id)
+        shutil.copy(self.registry_file, self.get_path("latest-tokens.json"))
+        self.assertIn("backup of epoch 0 or earlier still needs the retired keys", str(self.replace_governance_key()))
+
+        self.cluster.stop()
+        self.restore_holders()
+        operator_token = self.get_path("operator.token")
+        run_command("token", "issue", registry=self.get_path("restore-tokens.json"), accounts="0-99",
+                    output=operator_token)
+        self.install_registry("restore-tokens.json")
+        for node in self.cluster.list_nodes("producer"):
+            (self.get_data_directory(node["name"]) / "latest-tokens.json").unlink(missing_ok=True)
+        refusal = self.cluster.start_command("cluster", "recover", accept="witnesses_missing",
+                                             governance_key_file=self.get_path("governance")).wait_for_result()
+        if not refusal["ok"]:
+            self.assert_error(refusal, "survey_unauthorized", "of epoch 0")
+            self.recover_cluster()
+        with expect_known_failure("a recovery needs the keys of its backup's epoch, although they were retired since"):
+            self.assertTrue(refusal["ok"])
+
+        wait_until("the holders serve the operator", lambda: self.list_status_codes(operator_token) == [200] * 4)
+        self.assertEqual(self.list_status_codes(self.client_token), [401] * 4)
+        self.apply_changes(token_file=operator_token)
+        self.rotate_key("third", "third", token_file=operator_token)
+
+        self.install_registry("old-tokens.json")
+        wait_until("the holders admit clients", lambda: self.list_status_codes(self.client_token) == [200] * 4)
+        status_codes = self.list_status_codes(revoked_token)
+        with expect_known_failure("nodes that all have an outdated registry accept a revoked token"):
+            self.assertEqual(status_codes, [401] * 4)
+        self.install_registry("latest-tokens.json")
+        self.cluster.run_command("token", "publish")
+        wait_until("the holders have the revocation", lambda: self.list_status_codes(revoked_token) == [401] * 4)
+
+        self.assertEqual(self.pay(ROTATED, key_file=self.get_path("third")), "applied")
+        self.assertEqual(self.pay(FROZEN), "sender_frozen")
+        self.assertEqual(self.pay(HOT, key_file=self.get_path("hot")), "wrong_key")
+        self.assertEqual(self.pay(SHARED), "wrong_key")
+        self.assertEqual(self.send("wallet", "recovery", "request", wallet=RECOVERABLE, recovery_wallet=RECOVERY_WALLET,
+                                   public_key=self.keys["hot"]), "not_recovery_account")
+        self.assertEqual(self.cluster.run_command("wallet", "balance", wallet=LEGACY)["mode"], "ids")
+        self.assertEqual(self.cluster.run_command("wallet", "balance", wallet=PARTNER)["final_balance"], "1000050.00")
+        self.assert_audit_passes(self.cluster)
