@@ -14,6 +14,7 @@
 #include "client/operation_reference.hpp"
 #include "client/receipt_verification.hpp"
 #include "client/support/loopback_producer.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -344,6 +345,35 @@ TEST_F(ImportedKeyTest, CosignersKeyIsCheckedOrRefused) {
   }
   EXPECT_EQ(deal_payer.send_payment(make_deal("deal", "old")).status, applied);
   EXPECT_EQ(get_paid_amount(), 2);
+}
+
+TEST_F(ImportedKeyTest, UnmatchedKeyDoesNotPayAgainWithOtherFields) {
+  const Transfer transfer{1, 5, ClientReference{{9}}};
+  const OriginalTransaction original = send_original(0, 0, transfer);
+  std::vector<ImportedId> ids{{get_unmatched_marker_id()},
+                              {derive_tagged_id(transfer, derive_key_tag("old")), original},
+                              {derive_tag_id(derive_key_tag("old")), original}};
+  std::ranges::sort(ids, {}, &ImportedId::id);
+  import_ids(0, ids);
+  ASSERT_EQ(payer.send_payment(make_transfer("old", 5, {{9}})).error.value_or(Error()).code.get_name(),
+            "possible_duplicate");
+  std::ignore = payer.send_payment(make_transfer("old", 6, {{9}}));
+  const Amount paid_amount = get_paid_amount();
+  expect_known_failure("16 bits of a key recognize only an equal request", [&] { EXPECT_EQ(paid_amount, 5); });
+}
+
+TEST_F(ImportedKeyTest, UnusedKeyWithTheTagOfAnUnmatchedPaymentCanBeCancelled) {
+  const KeyTag tag = derive_key_tag("old");
+  std::string key;
+  for (uint32_t index = 0; key.empty() || derive_key_tag(key) != tag; ++index) key = fmt::format("new-{}", index);
+  import_ids(0, {{get_unmatched_marker_id()},
+                 {derive_tag_id(tag), send_original(0, 0, Transfer{1, 5, ClientReference{{9}}})}});
+  const PaymentResult result = payer.send_payment(make_payment(key, CancelId()));
+  if (result.error) {
+    ASSERT_EQ(result.error->code.get_name(), "possible_duplicate");
+  }
+  expect_known_failure("one key in 65,536 has the tag of each unmatched payment",
+                       [&] { EXPECT_EQ(result.status, cancelled); });
 }
 
 /// The parameter is the role in the decisions that the SDK's tests read too.

@@ -161,17 +161,29 @@ class DraftTest(DealCase):
             self.assertEqual(self.run_command("transaction", "submit", first), outcome)
         self.assertEqual(self.get_balance(21), "1000020.00")
 
+    def sign_format_1_draft(self, sender, expiry_height):
+        path, _ = self.create_draft("transfer", "--from", sender, to=sender + 1, amount=10, reference="rent")
+        content = json.loads(path.read_text())
+        for field in "format", "generation", "expiry_time_ms":
+            del content["transaction"][field]
+        del content["transaction"]["operation"]["currency"]
+        content["transaction"].update(nonce=str(3 << 62), expiry_height=str(expiry_height))
+        path.write_text(json.dumps(content))
+        self.sign_draft(path, [sender])
+        return path
+
+    def test_equal_format_1_drafts_with_one_nonce_and_expiry_height_do_not_both_succeed(self):
+        first, second = (self.sign_format_1_draft(84, 2**30) for _ in range(2))
+        self.run_command("transaction", "submit", first)
+        is_successful = self.try_command("transaction", "submit", second)["ok"]
+        self.assertEqual(self.get_balance(85), "1000010.00")
+        with expect_known_failure("such drafts are one transaction, so both report its payment"):
+            self.assertFalse(is_successful)
+
     def test_equal_format_1_drafts_with_one_nonce_do_not_both_succeed(self):
         outputs = []
         for expiry_height in 2**30, 2**31:
-            path, _ = self.create_draft("transfer", "--from", 42, to=43, amount=10, reference="rent")
-            content = json.loads(path.read_text())
-            for field in "format", "generation", "expiry_time_ms":
-                del content["transaction"][field]
-            del content["transaction"]["operation"]["currency"]
-            content["transaction"].update(nonce=str(3 << 62), expiry_height=str(expiry_height))
-            path.write_text(json.dumps(content))
-            self.sign_draft(path, [42])
+            path = self.sign_format_1_draft(42, expiry_height)
             outputs.append(self.try_command("transaction", "submit", path))
             copy = self.get_path("copy.json")
             copy.write_bytes(path.read_bytes())

@@ -4,9 +4,10 @@ import copy
 import os
 import shutil
 import subprocess
+import time
 import unittest
 
-from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, send_http_request, wait_until
+from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, run_command, send_http_request, wait_until
 from known_failure import expect_known_failure
 from restore_case import read_finality, report_conflict
 
@@ -200,6 +201,48 @@ class VotingRecordTest(ClusterTestCase):
         resumed_balances = cluster.export_balances()
         with expect_known_failure("the rollback of every disk cannot be told from a power loss"):
             self.assertEqual(resumed_balances, balances)
+
+    def test_undeclared_rollback_gives_away_no_wallet_and_skips_no_outcome(self):
+        cluster = self.workspace.start_cluster(validators=4, provers=1)
+        alice_key, bob_key = (run_command("key", "create", self.get_path(name))["public_key"] for name in ("a", "b"))
+        recovery = {"wallet": 10, "recovery_wallet": 7}
+        delay_seconds = 5
+        cluster.run_command("wallet", "recovery", "set", **recovery, recovery_delay=delay_seconds,
+                            recovery_delay_blocks=1)
+        cluster.run_command("wallet", "recovery", "request", **recovery, public_key=bob_key)
+        due_time = time.monotonic() + delay_seconds
+        self.save_images(cluster)
+        cluster.start()
+        cluster.run_command("wallet", "recovery", "cancel", wallet=10)
+        alice = cluster.run_command("wallet", "open", registrar=0, public_key=alice_key)
+
+        def fetch_page(query):
+            def try_request():
+                response = send_http_request(f"{cluster.get_node('producer-0')['url']}/v1/outcomes?{query}")
+                return response[0] != 503 and response
+
+            return wait_until("producer-0 answers", try_request)
+
+        cursor = fetch_page("from_height=1")[1]["next_cursor"]
+        lost_height = cluster.fetch_node_status("producer-0")["finalized_height"]
+        cluster.stop()
+        self.roll_back_nodes(cluster, [node["name"] for node in cluster.list_nodes()])
+        time.sleep(max(0, due_time + 1 - time.monotonic()))
+        cluster.start()
+
+        completion = cluster.start_command("wallet", "recovery", "complete", **recovery, public_key=bob_key)
+        outcome = completion.wait_for_result()["outcome"]
+        with expect_known_failure("a rollback loses a cancellation, and its outage counts toward the recovery's delay"):
+            self.assertNotEqual(outcome, "applied")
+        bob = cluster.run_command("wallet", "open", registrar=0, public_key=bob_key)
+        with expect_known_failure("lost addresses get new owners until the rollback is declared"):
+            self.assertNotEqual(bob["address"], alice["address"])
+        wait_until("the chain has passed the cursor",
+                   lambda: int(self.assert_payment_applies(cluster)["height"]) > lost_height)
+        status_code, _ = fetch_page(f"cursor={cursor}")
+        self.assertIn(status_code, (200, 400))
+        with expect_known_failure("before the first generation, next_cursor names no block"):
+            self.assertEqual(status_code, 400)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@
 #include "import/payout_matching.hpp"
 #include "import/unmatched_records.hpp"
 #include "payout/payout_log.hpp"
+#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "wallet/reference.hpp"
 
@@ -209,6 +210,16 @@ TEST_F(MatchingTest, GivesEachPaymentOfAPayoutOneOfTheEqualRows) {
   EXPECT_NE(get_state("row-a"), get_state("row-b"));
   EXPECT_EQ(get_state("row-c"), "unused");
   EXPECT_THAT(list_unmatched_payments(history, matches), testing::IsEmpty());
+}
+
+TEST_F(MatchingTest, FalseStatementAboutAPayoutMarksNoUnpaidRowAsPaid) {
+  // Payout 1 ran January's file, and the owner names February's, which has equal rows.
+  add_payout(1, {make_transfer("salary")});
+  add_source({1}, "february,2,0.01,salary\n");
+  ASSERT_EQ(import_payouts(), "ok");
+  const std::string state = get_state("february");
+  expect_known_failure("an import cannot check which of two equal files a payout ran",
+                       [&] { EXPECT_EQ(state, "unused"); });
 }
 
 TEST_F(MatchingTest, JoinsThePayoutsThatRanOneFile) {

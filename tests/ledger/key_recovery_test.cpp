@@ -1,4 +1,5 @@
 #include "ledger/control_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -47,6 +48,14 @@ TEST_F(KeyRecoveryTest, ClockJumpDoesNotShortenTheBlockCount) {
   }
   EXPECT_EQ(execute_at(make_transaction(agent, CompleteRecovery{owner, get_key(new_key)}), UINT64_MAX),
             Outcome::applied);
+}
+
+TEST_F(KeyRecoveryTest, HaltOrClockJumpDoesNotShortenTheDelay) {
+  advance_time(due_time_ms - policy.delay_ms + policy.delay_block_count);
+  const Outcome outcome =
+      execute_at(make_transaction(agent, CompleteRecovery{owner, get_key(new_key)}), due_time_ms + 3'600'000);
+  expect_known_failure("the time of a halt or a clock jump counts toward a recovery's delay",
+                       [&] { EXPECT_EQ(outcome, Outcome::recovery_delay_pending); });
 }
 
 TEST_F(KeyRecoveryTest, DueTimeDoesNotOverflow) {

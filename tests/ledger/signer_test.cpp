@@ -1,4 +1,5 @@
 #include "ledger/control_fixture.hpp"
+#include "ledger/reservation_rules.hpp"
 #include "support/known_failure.hpp"
 
 namespace proofledger {
@@ -56,6 +57,29 @@ TEST_F(SignerTest, PaymentNeedsTheThresholdOfDistinctSigners) {
   EXPECT_EQ(send_with(treasury, large_payment, carol, {alice}), "applied");
   EXPECT_EQ(send_with(treasury, large_payment, hot_key, {alice, bob}), "applied");
   EXPECT_EQ(get_spent_amount(), 0);
+}
+
+TEST_F(SignerTest, HotKeyPaysItsLimitOnceWithinThePeriodsLength) {
+  advance_time(99);
+  ASSERT_EQ(pay_hot(100), "applied");
+  const std::string result = pay_hot(100);
+  expect_known_failure("a hot key pays its limit on both sides of a period boundary",
+                       [&] { EXPECT_EQ(result, "hot_key_limit_reached"); });
+}
+
+TEST_F(SignerTest, HotKeyNeitherVoidsNorCancelsWhatTheSignersPay) {
+  const Reserve reserve{recipient, treasury, 5000, 1000, {}, test_currency};
+  Transaction reservation = make_transaction(treasury, reserve);
+  add_approvals(reservation, treasury, {bob});
+  ASSERT_EQ(execute(sign_with(reservation, {{treasury, alice}})), "applied");
+  const std::string void_result = send_with(
+      treasury, VoidReservation{make_reservation(treasury, reservation.payment.value().id, reserve)}, hot_key);
+  expect_known_failure("a hot key voids the signers' reservations", [&] { EXPECT_NE(void_result, "applied"); });
+
+  const std::string cancellation_result = execute(
+      sign_with(sign_attempt(treasury, make_attempt(treasury, "invoice-1042"), CancelId()), {{treasury, hot_key}}));
+  expect_known_failure("a hot key cancels any idempotency key that it guesses",
+                       [&] { EXPECT_NE(cancellation_result, "cancelled"); });
 }
 
 // Admission refuses it, so this takes a lying producer.

@@ -35,6 +35,8 @@ interface Fault {
   pathPrefix?: string;
   /** Adds two URLs that answer this to each request for history. */
   respondAtOthers?: () => unknown;
+  /** Adds a second URL that omits the same entries. */
+  hasAccomplice?: boolean;
 }
 
 /** One URL omits the entries at `positions`. */
@@ -57,6 +59,8 @@ async function createOmittingClient(
   };
   const isAffected = ({ path }: MockRequest) => path.startsWith(fault.pathPrefix ?? "/v1/outcomes");
   const urls = await startFaultyUrls(context, cluster.listUrls()[0], { urlCount, isAffected, respond });
+  if (fault.hasAccomplice)
+    urls.push(...(await startFaultyUrls(context, cluster.listUrls()[0], { urlCount: 1, isAffected, respond })));
   const { respondAtOthers } = fault;
   for (let count = 0; count < 2 && respondAtOthers !== undefined; count++) {
     const respondWithoutHistory = ({ path, forward }: MockRequest) =>
@@ -66,7 +70,7 @@ async function createOmittingClient(
   return cluster.createClient({
     urls,
     attemptTimeoutMs: respondAtOthers && 1500,
-    timeoutMs: urlCount === 1 ? 5000 : 60_000,
+    timeoutMs: urlCount === 1 && !fault.hasAccomplice ? 5000 : 60_000,
   });
 }
 
@@ -186,6 +190,17 @@ void describe("a producer that omits entries", () => {
     );
     expectKnownFailure("an account that has not enabled its entry count has none", () => {
       assert.equal(result, expected.length);
+    });
+  });
+
+  test("does not hide entries that cancel out if a second URL agrees", async (context) => {
+    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"], {
+      hasAccomplice: true,
+      pathPrefix: "/",
+    });
+    const entryCount = (await readEntries(client)).length;
+    expectKnownFailure("two producers that agree confirm the statement of an account without an entry count", () => {
+      assert.equal(entryCount, expected.length);
     });
   });
 

@@ -209,6 +209,15 @@ TEST_F(CurrentReadTest, ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyin
   EXPECT_THAT(status.error().message, testing::HasSubstr(fmt::format("but height {} is final", height)));
 }
 
+TEST_F(CurrentReadTest, ReadWithoutAHeightCoversACertificateThatALyingLeaderHandsOut) {
+  const ClusterMember& liar = install_faulty_leader("understate-heights");
+  const Height height = finalize_without_followers();
+  ASSERT_EQ(&cluster.get_leader(), &liar);
+  const Height read_height = client.read_height(get_successor(2)).value_or(height);
+  expect_known_failure("honest holders cannot tell a withheld certificate from a halt",
+                       [&] { EXPECT_GE(read_height, height); });
+}
+
 TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndAnHonestLeaderKnowToBeFinal) {
   const Height height = finalize_without_followers();
   expect_no_read_below(get_successor(2), height);
