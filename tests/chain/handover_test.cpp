@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "chain/epoch_history.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -104,6 +105,12 @@ TEST_F(HandoverTest, RetiredValidatorsFinalizeNothingAfterTheirEpoch) {
   ASSERT_TRUE(history.add_handovers(handovers));
   EXPECT_EQ(get_error_code(history.verify_certificate(make_certificate(2, 2))), "epoch_retired");
   EXPECT_EQ(get_error_code(history.verify_certificate(make_certificate(last_epoch, 2))), "ok");
+}
+
+TEST_F(HandoverTest, RetiredValidatorsDeceiveNoClientThatLacksTheirHandover) {
+  const std::string result = get_error_code(EpochHistory(genesis).verify_certificate(make_certificate(0, 2)));
+  expect_known_failure("without a checkpoint, the keys of an ended epoch forge finality",
+                       [&] { EXPECT_NE(result, "ok"); });
 }
 
 TEST_F(HandoverTest, CheckpointRejectsEarlierEpochsAndForks) {

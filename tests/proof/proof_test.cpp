@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_failure.hpp"
 #include "support/mutation.hpp"
 #include "support/test_chain.hpp"
 
@@ -45,6 +46,12 @@ TEST_F(ProofTest, HasTheSizeAndVerificationCostOfItsProfile) {
     EXPECT_EQ(burner.get_thread_cpu_time(), 1s + expected_cpu_time);
   }
   EXPECT_EQ(get_error_code(find_proof_profile("snark")), "proof_profile_unknown");
+}
+
+TEST_F(ProofTest, OneLeakedProvingKeyProvesNoInventedState) {
+  headers.back().state_root = make_test_hash(666);
+  const std::string result = verify(chain.make_proof(parent, headers.back()));
+  expect_known_failure("the stand-in proof is one prover's signature", [&] { EXPECT_NE(result, "ok"); });
 }
 
 TEST_F(ProofTest, RejectsAWrongSizePaddingOrKey) {

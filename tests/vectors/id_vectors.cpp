@@ -207,6 +207,11 @@ class IdVectorSource {
       claim_no_section(proof);
       proof.account = source_.ledger.executor->find_finalized_account(payer);
     });
+    add_vector("leaf as the base hash, with an account without sections", false, payer, {"invoice-1042"},
+               [&](IdProof& proof) {
+                 claim_no_section(proof);
+                 proof.account = source_.ledger.executor->find_finalized_account(opened_account);
+               });
     add_vector("trailing byte in the trie", false, payer, {"invoice-1042"},
                [](IdProof& proof) { proof.id_trie.push_back(0); });
     add_vector("proof of another account", false, cosigner, {"absent"},

@@ -1,5 +1,6 @@
 #include "history/snapshot.hpp"
 #include "simulation/scenarios/history_checks.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -32,12 +33,24 @@ TEST_F(CustodyCheckTest, CopyCountFollowsLiveHoldersAndNothingIsPrunedByDefault)
   cluster.wait_until("three copies are counted", [&] { return observer.get_number("block_copy_count") == 3; });
 }
 
-TEST_F(CustodyCheckTest, FailedCheckRepairsBlockBetweenScrubPasses) {
-  const auto file = target.host.get_file_system().open_file(
+void zero_first_segment(ClusterMember& holder) {
+  const auto file = holder.host.get_file_system().open_file(
       "/data/blocks/00000000000000000001/00000000000000000001.blocks", OpenMode::read_write_create);
   file->write_at(RecordLog::frame_size, Bytes(file->get_size() - RecordLog::frame_size));
   file->sync();
-  ++target.data_loss_count;
+  ++holder.data_loss_count;
+}
+
+TEST_F(CustodyCheckTest, ReadyHolderHasNoDamagedBlock) {
+  zero_first_segment(target);
+  cluster.run_for(10ms);
+  const bool is_ready_with_damage = target.get_status().is_ready && target.get_number("repaired_blocks_total") == 0;
+  expect_known_failure("a holder notices damage only when it reads the block",
+                       [&] { EXPECT_FALSE(is_ready_with_damage); });
+}
+
+TEST_F(CustodyCheckTest, FailedCheckRepairsBlockBetweenScrubPasses) {
+  zero_first_segment(target);
   cluster.stop_load();
   cluster.wait_until("the segment is repaired", [&] { return target.get_number("repaired_blocks_total") >= 16; });
   EXPECT_GT(target.get_number("unanswerable_custody_challenges_total"), 0);
