@@ -221,6 +221,14 @@ class SignerTest(ControlCase):
         self.assertEqual(self.approve_and_submit(removal, 60, alice, carol, kind="set_signers")["outcome"], "applied")
         self.assertEqual(self.run_command(*self.make_transfer(60, "5000"), key_file=new_file)["outcome"], "applied")
 
+    def test_signers_enable_the_entry_count_with_a_draft(self):
+        alice, bob, _, _ = self.set_signers(64)
+        command = "wallet", "enable-entry-count", "--wallet", 64
+        self.assert_refused("draft_mismatch", "transaction", "approve", self.create_draft(*command)[0], wallet=64,
+                            key_file=alice)
+        output = self.approve_and_submit(command, 64, alice, bob, kind="enable_entry_count")
+        self.assertEqual(output["outcome"], "applied")
+
     def test_bad_options_are_refused(self):
         (_, first), (_, second) = self.create_key(), self.create_key()
         command = "wallet", "signers", "set", "--wallet", 70, "--signer", first

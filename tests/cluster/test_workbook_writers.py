@@ -74,6 +74,10 @@ class WorkbookWriterTest(PayoutTestCase):
         for edit_sheet, message_part in [
             (lambda _, sheet: sheet.write("B3", "=0+1"), "B3 is a formula"),
             (lambda _, sheet: sheet.set_row(3, 0), "line 4: the row is hidden"),
+            (lambda _, sheet: sheet.set_row(2, 0.75), "line 3: the row is hidden"),
+            (lambda _, sheet: sheet.set_column_pixels("B:B", 1), "B3 is in a hidden column"),
+            (lambda _, sheet: sheet.conditional_format("C3:C4", {"type": "data_bar", "bar_only": True}),
+             "C3 has a conditional"),
             (lambda workbook, sheet: sheet.conditional_format(
                 "C4:C9", {"type": "no_blanks", "format": workbook.add_format({"num_format": "0,"})}),
              "C4 has a conditional number format"),

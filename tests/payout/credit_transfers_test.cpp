@@ -88,6 +88,11 @@ TEST_F(CreditTransfersTest, AcceptsOtherFormsOfTheSameMessage) {
               HasSubstr("€ <May>"));
 }
 
+TEST_F(CreditTransfersTest, AcceptsAnIdThatResemblesADate) {
+  for (const std::string key : {"12/2027", "api-7"})
+    EXPECT_THAT(read_rows(edit_sample("E-1", key)), testing::StartsWith(key + ">42:123450"));
+}
+
 TEST_F(CreditTransfersTest, RefusesWhatCouldPayWrongly) {
   const std::vector<std::array<std::string, 3>> cases{
       {"<NbOfTxs>3", "<NbOfTxs>4", "line 3: NbOfTxs is \"4\", but the message has 3 transfers"},

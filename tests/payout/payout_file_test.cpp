@@ -221,6 +221,37 @@ TEST_F(PayoutFileTest, RefusesTextThatMayStateAnotherUnit) {
   EXPECT_THAT(read_rows("id,recipient,Net (EUR)\na,2,5", 1, 500), StartsWith("error currency_mismatch"));
 }
 
+TEST_F(PayoutFileTest, RecognizesNumericScalesAndAbbreviationsInATitle) {
+  const auto read_title = [&](std::string_view title) {
+    return read_rows(fmt::format("\"{}\"\nid,recipient,amount\na,2,5", title), 1, 500);
+  };
+  for (const char* title : {"January 2027 (000s)", "Amounts in 1,000 USD", "USD 1,000s", "Unit: 1000", "Ccy: eur"})
+    EXPECT_THAT(read_title(title), StartsWith("error currency_mismatch")) << title;
+  for (const char* title : {"Amounts in U.S. dollars", "Paid in 2000", "Total 1 000 000", "Total 1,000", "Ccy: usd"})
+    EXPECT_EQ(read_title(title), "a>2:500") << title;
+  currency = {{'C', 'A', 'D'}, 2};
+  EXPECT_THAT(read_title("Payroll (U.S. dollars)"), StartsWith("error currency_mismatch"));
+}
+
+TEST_F(PayoutFileTest, RecognizesAUnitInAnyCaseOfTheAmountColumn) {
+  const auto read_column = [&](const std::string& name) {
+    profile.column_assignments = {"amount=" + name};
+    return read_rows("id,recipient," + name + "\na,2,5", 1, 500);
+  };
+  for (const char* name : {"amount_eur", "eur_amount", "AmountEUR", "AmountEur", "amountCents", "amountInCents"})
+    EXPECT_THAT(read_column(name), StartsWith("error currency_mismatch")) << name;
+  for (const char* name : {"amount_usd", "AmountInUsd", "Top-up amount", "NetPay"})
+    EXPECT_EQ(read_column(name), "a>2:500") << name;
+}
+
+TEST_F(PayoutFileTest, UnitThatTheCldrLacksIsRefused) {
+  for (const char* title : {"Payroll (Sterling)", "Payroll (RMB)", "USD mn"}) {
+    const bool is_accepted = read_file(fmt::format("{}\nid,recipient,amount\na,2,5", title), 1, 500).has_value();
+    expect_known_failure("an informal name of a unit is recognized only after \"in\" or \"currency\"",
+                         [&] { EXPECT_FALSE(is_accepted); });
+  }
+}
+
 TEST_F(PayoutFileTest, RefusesADateThatASpreadsheetOfAnyLanguageRewrote) {
   profile.id_template = "s:{Period}";
   const auto read_period = [&](const std::string& field) {
@@ -232,6 +263,10 @@ TEST_F(PayoutFileTest, RefusesADateThatASpreadsheetOfAnyLanguageRewrote) {
         "31. Januar 2027", "Jan 31, 2027", "27-Jan",   "01.2027",      "1/2027",        "01-2027",
         "2027/01",         "2027.01",      "01/27",    "2027. 01. 31."})
     EXPECT_THAT(read_period(field), HasSubstr("is a date in a spreadsheet's format")) << field;
+  for (const std::string field : {"1/31/2027 12:00:00 AM", "31-Jan-27 1:00 pm", "31-01-27"})
+    EXPECT_THAT(read_period(field), HasSubstr("is a date in a spreadsheet's format")) << field;
+  for (const std::string field : {"2027-01-31 AM", "20-45-77", "1-2-3"})
+    EXPECT_EQ(read_period(field), "s:" + field + ">2:100");
   for (const std::string field : {"2027-01", "2027-01-31", "INV-27", "inv-27", "row-10", "PRO-12", "emp-2027",
                                   "13/2027", "may-1042", "2027-0001"})
     EXPECT_EQ(read_period(field), "s:" + field + ">2:100");
@@ -316,6 +351,8 @@ TEST_F(PayoutFileTest, NumberedCopyHasTheSamePayments) {
   EXPECT_THAT(copy, HasSubstr("\"a;\"\"b\""));
   EXPECT_THAT(add_row_ids(write_file(copy), {}, "a").error().message, HasSubstr("already has"));
   for (const char* prefix : {"", "=a", "a;", "ü", "1."}) EXPECT_FALSE(add_row_ids(path, {}, prefix)) << prefix;
+  for (const char* prefix : {"api-", "2027-01"})
+    EXPECT_FALSE(add_row_ids(write_file("recipient,amount\n2,1"), {}, prefix)) << prefix;
 }
 
 TEST_F(PayoutFileTest, ResultsNameTheRowsOfOneSender) {

@@ -19,6 +19,9 @@ constexpr size_t column_count_max = 16'384;
 constexpr size_t table_entry_count_max = 1 << 17;
 /// For the names and format codes in those tables. Excel's have at most 255 characters.
 constexpr size_t attribute_size_max = 1024;
+/// No character is legible in a smaller row or column. The units are points and characters.
+constexpr double row_height_min = 4;
+constexpr double column_width_min = 1;
 
 template <typename Value, typename... Base>
 std::optional<Value> parse_number(std::string_view text, Base... base) {
@@ -37,8 +40,9 @@ bool get_flag(const XmlElement& element, std::string_view name, bool default_val
 }
 
 /// `size_name` is the attribute for the height of a row or the width of a column.
-bool is_element_hidden(const XmlElement& element, std::string_view size_name) {
-  return get_flag(element, "hidden") || parse_number<double>(element.find_attribute(size_name).value_or("")) == 0.0;
+bool is_element_hidden(const XmlElement& element, std::string_view size_name, double size_min) {
+  return get_flag(element, "hidden") ||
+         parse_number<double>(element.find_attribute(size_name).value_or("")).value_or(size_min) < size_min;
 }
 
 /// Replaces the escapes such as _x000D_, each of which is one UTF-16 unit.
@@ -249,10 +253,12 @@ class Workbook::SheetReader : public XmlHandler {
     const std::vector<bool>& formats = workbook_.conditional_number_formats_;
     const size_t index = parse_number<size_t>(get_attribute(element, "dxfId")).value_or(SIZE_MAX);
     has_conditional_format_ |= (index < formats.size() && formats[index]) || element.path.ends_with("/dxf/numFmt");
+    // A data bar or an icon can replace the value.
+    has_conditional_format_ |= !get_flag(element, "showValue", /*default_value=*/true);
   }
 
   Status add_columns(const XmlElement& element) {
-    if (!is_element_hidden(element, "width")) return {};
+    if (!is_element_hidden(element, "width", column_width_min)) return {};
     const auto get_number = [&](std::string_view name) {
       return std::clamp<size_t>(parse_number<size_t>(get_attribute(element, name)).value_or(1), 1, column_count_max);
     };
@@ -271,7 +277,7 @@ class Workbook::SheetReader : public XmlHandler {
     const uint64_t number = text ? parse_number<uint32_t>(*text).value_or(0) : row_.number + 1;
     if (number <= row_.number) return make_error("xlsx_invalid", "row {} follows row {}", number, row_.number);
     row_.number = number;
-    row_.is_hidden = is_element_hidden(element, "ht");
+    row_.is_hidden = is_element_hidden(element, "ht", row_height_min);
     row_.fields.clear();
     row_.kinds.clear();
     next_column_index_ = 0;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <set>
 #include <string>
 
@@ -61,6 +62,10 @@ bool is_month_name(std::string_view word) {
   return all_names.contains(name);
 }
 
+bool is_padded_month(std::string_view number) {
+  return number.size() == 2 && number >= "01" && number <= "12";
+}
+
 /// Has a letter for each part of a text: "d" for up to two digits, "y" for four, and "m" for a word.
 struct DateShape {
   std::string parts;
@@ -80,6 +85,8 @@ DateShape parse_shape(std::string_view text) {
     text.remove_prefix(std::min(text.find_first_not_of(separators, part.size()), text.size()));
     // As in "enero de 2027".
     if (part == "de") continue;
+    const bool follows_time = shape.separated_parts.find(':') != std::string::npos;
+    if (follows_time && (boost::iequals(part, "AM") || boost::iequals(part, "PM"))) continue;
     const bool is_number = part.find_first_not_of(digits) == std::string_view::npos;
     if (is_number ? part.empty() || (part.size() > 2 && part.size() != 4) : !shape.word.empty()) return {};
     const char letter = !is_number ? 'm' : part.size() == 4 ? 'y' : 'd';
@@ -104,13 +111,14 @@ bool is_localized_date(std::string_view text) {
     return !shape.has_unlikely_year && std::ranges::count(orders, shape.parts) != 0 && is_month_name(shape.word);
   }
   if (form == "y-d-d") return text.size() != std::string_view("2027-01-31").size();
+  if (form == "d-d-d") return text.size() == std::string_view("31-01-27").size() && is_padded_month(text.substr(3, 2));
   if (std::ranges::any_of(std::array{"d.d.y", "d.d.d", "d/d/y", "d/d/d", "d-d-y", "y/d/d", "y.d.d", "y-d-d "},
                           starts_form))
     return true;
   const std::string_view month = shape.first_short_number;
-  const bool is_padded_month = month.size() == 2 && month >= "01" && month <= "12";
   constexpr std::array month_forms{"d.y", "d/y", "d-y", "y.d", "y/d", "d.d", "d/d"};
-  const bool is_month = is_padded_month || (month.size() == 1 && month != "0" && (form == "d.y" || form == "d/y"));
+  const bool is_month =
+      is_padded_month(month) || (month.size() == 1 && month != "0" && (form == "d.y" || form == "d/y"));
   return is_month && !shape.has_unlikely_year && std::ranges::count(month_forms, form) != 0 && !text.ends_with(".00");
 }
 

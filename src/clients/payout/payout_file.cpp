@@ -167,7 +167,7 @@ class RowParser {
       return make_error("id_invalid",
                         "NOTPROVIDED identifies no payment; export ids, or select others, as with --column id=InstrId");
     }
-    return layout_.key_template.build_key(fields, /*allows_long_numbers=*/is_message)
+    return layout_.key_template.build_key(fields, /*is_from_message=*/is_message)
         .map_error([&](Error error) {
           if (is_message) boost::replace_last(error.message, "{id}", "{EndToEndId}");
           return error;
@@ -293,7 +293,7 @@ class PayoutFileReader {
     const bool names_columns = std::ranges::equal(record.fields, header_);
     const std::string text = names_columns ? layout_.format.required[PayoutLayout::amount_index]
                                            : fmt::to_string(fmt::join(record.fields, " "));
-    const std::optional<std::string> word = unit_check_.find_other_unit(text);
+    const std::optional<std::string> word = unit_check_.find_other_unit(text, /*is_column_name=*/names_columns);
     if (!word) return;
     unit_error_ = {
         record.line_number,

@@ -96,7 +96,7 @@ Result<KeyTemplate> KeyTemplate::parse_text(std::string_view text) {
   return KeyTemplate(std::move(columns), std::move(literals));
 }
 
-Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fields, bool allows_long_numbers) const {
+Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fields, bool is_from_message) const {
   std::string key = literals_.front();
   for (size_t index = 0; index < columns_.size(); ++index) {
     std::string_view field = fields[index];
@@ -112,14 +112,14 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
     // A spreadsheet drops leading zeros, and the file must have the same ids afterwards.
     if (has_only_digits(field)) {
       field.remove_prefix(std::min(field.find_first_not_of('0'), field.size() - 1));
-      if (field.size() > spreadsheet_digit_count && !allows_long_numbers)
+      if (field.size() > spreadsheet_digit_count && !is_from_message)
         return make_field_error("has over 15 digits, which a spreadsheet rounds; add a letter to it");
     }
     const size_t field_offset = key.size();
     key.append(field).append(separator);
     if (index + 1 < columns_.size() && key.find(separator, field_offset) != field_offset + field.size())
       return make_field_error(fmt::format("contains the separator {} of --id", quote_field(separator)));
-    if (is_localized_date(fields[index]))
+    if (!is_from_message && is_localized_date(fields[index]))
       return make_field_error(
           "is a date in a spreadsheet's format, so its id may have changed; write it as 2027-01-31 or 2027-01, as in "
           "any earlier run. If it is no date, keep the id, and read more or less of it from the column with --id");

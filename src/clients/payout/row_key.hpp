@@ -24,9 +24,9 @@ class KeyTemplate {
   }
 
   const CsvFields& get_columns() const { return columns_; }
-  /// `fields` has one field for each of get_columns(). Fails with "id_invalid". `allows_long_numbers` is for a file
-  /// that no spreadsheet has saved.
-  Result<std::string> build_key(std::span<const std::string_view> fields, bool allows_long_numbers = false) const;
+  /// `fields` has one field for each of get_columns(). Fails with "id_invalid". `is_from_message` accepts long
+  /// numbers and dates, since no spreadsheet rewrites a pain.001.
+  Result<std::string> build_key(std::span<const std::string_view> fields, bool is_from_message = false) const;
 
  private:
   KeyTemplate(CsvFields columns, CsvFields literals) : columns_(std::move(columns)), literals_(std::move(literals)) {}

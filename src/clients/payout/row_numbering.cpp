@@ -1,6 +1,7 @@
 #include "payout/row_numbering.hpp"
 
 #include "csv/spreadsheet_row.hpp"
+#include "payout/localized_date.hpp"
 #include "payout/payout_file.hpp"
 #include "payout/row_key.hpp"
 
@@ -64,13 +65,18 @@ Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutP
     }
     append_fields(output, record);
   };
+  std::string first_date_key;
   const auto insert_id = [&](const CsvRow&) {
-    output.insert(record_offset, prefix + std::to_string(++row_count));
+    const std::string key = prefix + std::to_string(++row_count);
+    if (first_date_key.empty() && is_localized_date(key)) first_date_key = key;
+    output.insert(record_offset, key);
     return Status();
   };
   RowErrors errors(path, RowErrors::listed_count_max);
   PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(format, errors, insert_id, copy_record));
   if (has_id_column) return make_error("id_invalid", "{} already has the column \"id\"", path.string());
+  if (!first_date_key.empty())
+    return make_error("usage_invalid", "--prefix gives the id {:?}, which a payout refuses as a date", first_date_key);
   return errors.get_status().map([&] { return std::move(output); });
 }
 

@@ -6,6 +6,7 @@
 #include <unicode/unistr.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 
 namespace proofledger {
 
@@ -18,6 +19,12 @@ struct UnitCheck::Word {
   bool has_symbol = false;
   bool is_quoted = false;
 
+  /// From 100, with any separators.
+  bool is_power_of_ten() const {
+    return text.starts_with('1') && text.find_first_not_of("0.,'", 1) == std::string::npos &&
+           std::ranges::count(text, '0') >= 2;
+  }
+
   /// Also matches the plural.
   bool is_any_of(std::initializer_list<std::string_view> names) const {
     return std::ranges::any_of(names, [&](std::string_view name) {
@@ -27,8 +34,8 @@ struct UnitCheck::Word {
   }
 };
 
-std::vector<UnitCheck::Word> UnitCheck::split_words(std::string_view text) {
-  const icu::UnicodeString characters = icu::UnicodeString::fromUTF8(text);
+std::vector<UnitCheck::Word> UnitCheck::split_words(std::string_view text, bool splits_camel_case) {
+  const icu::UnicodeString characters = icu::UnicodeString::fromUTF8(text).findAndReplace(u"U.S.", u"US ");
   const auto is_symbol = [](UChar32 character) { return u_charType(character) == U_CURRENCY_SYMBOL; };
   // A byte of another encoding has become U+FFFD.
   const auto is_letter = [&](UChar32 character) {
@@ -46,6 +53,10 @@ std::vector<UnitCheck::Word> UnitCheck::split_words(std::string_view text) {
     for (; offset < characters.length(); offset = characters.moveIndex32(offset, 1)) {
       const UChar32 character = characters.char32At(offset);
       if (!(word.is_number ? is_number_part(character) : is_letter(character))) break;
+      // The first letter of "kUSD" is no word.
+      if (splits_camel_case && offset > start + 1 && u_isupper(character) != 0 &&
+          u_islower(characters.char32At(offset - 1)) != 0)
+        break;
       word.has_symbol |= is_symbol(character);
     }
     if (offset == start) {
@@ -93,9 +104,13 @@ bool UnitCheck::is_own_currency(const Word& word) const {
 bool UnitCheck::is_other_unit(const Word& word, const Word& previous) const {
   constexpr std::string_view scale_letters = "kKmMT";
   const std::string& text = word.text;
-  // "$'000" and "x 1000", but not "2 000".
+  // "$'000" and "2027 (000)", but not "2 000".
+  if (text == "000") return !previous.is_number || previous.text.size() > text.size();
+  // "x 1000", "in 1,000 USD" and "1,000s".
   if (word.is_number)
-    return !previous.is_number && (text == "000" || (previous.folded_text == "x" && text.starts_with("1")));
+    return previous.folded_text == "x" ? text.starts_with('1')
+                                       : word.is_power_of_ten() && previous.is_any_of({"in", "unit"});
+  if (text == "s" && previous.is_power_of_ten()) return true;
   if (other_names_.contains(previous.folded_text + ' ' + word.folded_text)) return true;
   if (is_own_currency(word)) return false;
   // Quotation marks enclose the name of a company.
@@ -110,10 +125,16 @@ bool UnitCheck::is_other_unit(const Word& word, const Word& previous) const {
   return word.is_any_of({"cent", "pence", "minor", "thousand", "million"});
 }
 
-std::optional<std::string> UnitCheck::find_other_unit(std::string_view text) {
+std::optional<std::string> UnitCheck::find_other_unit(std::string_view text, bool is_column_name) {
   if (text == "amount") return std::nullopt;
   if (codes_.empty()) load_currencies();
-  const std::vector<Word> words = split_words(text);
+  std::vector<Word> words = split_words(text, /*splits_camel_case=*/is_column_name);
+  // "amount_eur" and "eur_amount". Elsewhere, a code in lower case is more often a word, such as "top" or "all".
+  for (size_t index = 0; is_column_name && index < words.size(); ++index) {
+    const std::string code = boost::to_upper_copy(words[index].text, std::locale::classic());
+    if (codes_.contains(code) && (index + 1 == words.size() || words[index + 1].is_any_of({"amount"})))
+      words[index].text = code;
+  }
   const bool describes_amounts =
       std::ranges::any_of(words, [](const Word& word) { return word.is_any_of({"amount"}); });
   const bool names_own_currency = std::ranges::any_of(words, [&](const Word& word) { return is_own_currency(word); });
@@ -122,7 +143,7 @@ std::optional<std::string> UnitCheck::find_other_unit(std::string_view text) {
   for (const Word& word : words) {
     // Where a unit stands, any unknown word is one. Only "in March" or "in Berlin" is none.
     const bool is_unit_position = (previous->folded_text == "in" && (describes_amounts || !word.is_capitalized)) ||
-                                  (previous->folded_text == "currency" && !names_own_currency);
+                                  (previous->is_any_of({"currency", "ccy"}) && !names_own_currency);
     if (is_other_unit(word, *previous) || (is_unit_position && !word.is_number && !is_own_currency(word)))
       return word.text;
     previous = &word;

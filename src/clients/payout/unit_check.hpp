@@ -12,12 +12,12 @@ class UnitCheck {
   explicit UnitCheck(const Currency& currency) : currency_(currency), parser_(currency) {}
 
   /// Returns the first word of `text` that may state another currency, a subunit or a scale.
-  std::optional<std::string> find_other_unit(std::string_view text);
+  std::optional<std::string> find_other_unit(std::string_view text, bool is_column_name);
 
  private:
   struct Word;
 
-  static std::vector<Word> split_words(std::string_view text);
+  static std::vector<Word> split_words(std::string_view text, bool splits_camel_case = false);
   void load_currencies();
   bool is_own_currency(const Word& word) const;
   bool is_other_unit(const Word& word, const Word& previous) const;

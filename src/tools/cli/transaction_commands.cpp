@@ -46,7 +46,8 @@ Status remove_foreign_signatures(TransactionDraft& draft, const WalletConnection
 
 /// A counterparty must not pass off a change of signers, a recovery or a cancellation as a payment.
 bool needs_kind_option(const Transaction& transaction) {
-  return find_controlled_account(transaction) || find_kind<CancelId>(transaction.operation) != nullptr;
+  return find_controlled_account(transaction) || find_kind<CancelId>(transaction.operation) != nullptr ||
+         find_kind<EnableEntryCount>(transaction.operation) != nullptr;
 }
 
 /// Checks the signers' keys unless `connection` is null.
