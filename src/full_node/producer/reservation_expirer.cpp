@@ -28,9 +28,11 @@ void ReservationExpirer::submit_expiries() {
     retry_time_ = now + retry_interval;
     retry_height_ = executor.get_executed_height();
   }
-  // Clients keep half of the lane.
-  const size_t count_max = std::min(
-      {submission_count_max, (sequencer_.get_lane_capacity() + 1) / 2, submitted_count_max - submitted_keys_.size()});
+  // Clients keep half of the lane and of its credits. Waiting clients can take every credit, so one expiry needs none.
+  const size_t admissible_count =
+      std::min(sequencer_.get_lane_capacity(), std::max<size_t>(sequencer_.get_admission_credits(), 1));
+  const size_t count_max =
+      std::min({submission_count_max, (admissible_count + 1) / 2, submitted_count_max - submitted_keys_.size()});
   if (count_max == 0) return;
   std::vector<Transaction> transactions;
   for (const OpenReservation& entry :
