@@ -29,7 +29,9 @@ ReplicaFeed::Servers::Servers(const RecoveryContext& recovery, const BlockTree& 
       snapshots(recovery, [](Height) {}),
       results(recovery),
       certificates(recovery),
-      header_queue(recovery.holder.runtime.scheduler.create_job_queue("header-serve", 1)) {}
+      id_ranges(recovery),
+      header_queue(recovery.holder.runtime.scheduler.create_job_queue("header-serve", 1)),
+      timestamps(recovery, header_queue, /*archive_count=*/1) {}
 
 ReplicaFeed::ReplicaFeed(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
@@ -159,10 +161,13 @@ Status ReplicaFeed::handle_recovery_message(uint32_t slot_index, ByteSpan messag
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
   Status status;
   std::visit(
-      Overloaded{[&](const SnapshotRequest& request) { servers_->snapshots.handle_request(slot_index, request); },
-                 [&](const ResultsRequest& request) { servers_->results.handle_request(slot_index, request); },
-                 [&](const CertificateRequest& request) { servers_->certificates.handle_request(slot_index, request); },
-                 [&](const auto&) { status = refuse_message(Channel::snapshot, decoded->index()); }},
+      Overloaded{
+          [&](const SnapshotRequest& request) { servers_->snapshots.handle_request(slot_index, request); },
+          [&](const ResultsRequest& request) { servers_->results.handle_request(slot_index, request); },
+          [&](const CertificateRequest& request) { servers_->certificates.handle_request(slot_index, request); },
+          [&](const TimestampsRequest& request) { servers_->timestamps.handle_request(slot_index, request); },
+          [&](const IdRangesRequest& request) { status = servers_->id_ranges.handle_request(slot_index, request); },
+          [&](const auto&) { status = refuse_message(Channel::snapshot, decoded->index()); }},
       *decoded);
   return status;
 }

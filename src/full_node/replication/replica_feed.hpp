@@ -4,8 +4,10 @@
 #include "availability/block_server.hpp"
 #include "availability/freshness_monitor.hpp"
 #include "recovery/certificate_exchange.hpp"
+#include "recovery/id_range_server.hpp"
 #include "recovery/results_server.hpp"
 #include "recovery/snapshot_server.hpp"
+#include "recovery/timestamp_exchange.hpp"
 #include "replication/final_block_importer.hpp"
 #include "replication/tunnel.hpp"
 
@@ -54,7 +56,10 @@ class ReplicaFeed {
     SnapshotServer snapshots;
     ResultsServer results;
     CertificateExchange certificates;
+    IdRangeServer id_ranges;
     JobQueue& header_queue;
+    /// It only serves.
+    TimestampExchange timestamps;
   };
 
   Status add_replica(NodeId client, const Tunnel::Frame& frame);

@@ -1,4 +1,6 @@
+#include "history/timestamp_index.hpp"
 #include "simulation/scenarios/history_checks.hpp"
+#include "simulation/scenarios/replica_fixture.hpp"
 #include "support/known_failure.hpp"
 
 namespace proofledger {
@@ -440,6 +442,78 @@ TEST_F(LostHeaderAboveSnapshotTest, LongRangeOfLostHeadersIsComputedFromItsBlock
   start_holders();
   cluster.wait_until_ready(60s);
   wait_for_progress();
+}
+
+/// A short chain. The restart of all members takes its first header segment out of their memory.
+class RestartWithLostHeadersTest : public LoadedClusterTest {
+ protected:
+  static constexpr Height lost_height = 200;
+
+  RestartWithLostHeadersTest() : LoadedClusterTest(make_lost_header_options()) {
+    cluster.start_load({.transactions_per_second = 40});
+    cluster.wait_until("the validators have pruned the first segment",
+                       [&] { return cluster.get_finalized_height() > 2 * segment_height_count; });
+    cluster.finish();
+  }
+
+  void restart_members(const std::function<void(ClusterMember&)>& damage_holder) {
+    for (ClusterMember& member : cluster.get_members()) {
+      member.restore_disk(member.back_up_disk());
+      if (member.get_id().role == NodeRole::producer) damage_holder(member);
+    }
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    cluster.wait_until_ready();
+  }
+};
+
+TEST_F(RestartWithLostHeadersTest, NewReplicaCatchesUpPastAHeaderThatNoNodeHas) {
+  restart_members([](ClusterMember& holder) { corrupt_headers(holder, lost_height, lost_height); });
+  const SimulatedReplica replica(cluster, 0);
+  cluster.run_for(30s);
+  ASSERT_EQ(replica.get_number("live_source_count"), 4);
+  const bool is_serving = replica.get_status().is_serving();
+  expect_known_failure("a replica fetches only the header after its last one", [&] { EXPECT_TRUE(is_serving); });
+}
+
+TEST_F(RestartWithLostHeadersTest, ReplicaFetchesTheTimestampsAndKeepsItsLinks) {
+  SimulatedReplica replica(cluster, 0);
+  replica.wait_until_current();
+  cluster.run_for(2s);
+  replica.host.crash();
+  // On a longer chain, the holders would have stored these timestamps themselves.
+  TimestampIndex& index = cluster.get_leader().host.get_node<Producer>().get_client_service().get_timestamp_index();
+  const PrunedTimestamps timestamps = index.read_prefix(segment_height_count).value();
+  restart_members([&](ClusterMember& holder) {
+    corrupt_headers(holder, lost_height, lost_height);
+    write_pruned_timestamps(holder.host.get_file_system(), "/data", cluster.get_chain().chain_id, timestamps);
+  });
+  SimulatedFileSystem& disk = replica.host.get_file_system();
+  disk.flip_bit("/data/chain-0/headers/00000000000000000001/00000000000000000001.headers",
+                lost_height * header_record_size * 8);
+  replica.start_if_stopped();
+
+  cluster.wait_until("the replica has fetched the timestamps",
+                     [&] { return disk.exists("/data/chain-0/pruned-timestamps"); });
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.get_network().get_rejected_messages(), testing::IsEmpty());
+  const Answer answer = ReplicaClient::start(cluster).run_query(
+      StatementQuery{.from = RangeBound{.value = replica.get_number("finalized_height")}});
+  EXPECT_FALSE(std::holds_alternative<QueryError>(answer)) << std::get<QueryError>(answer).message;
+}
+
+TEST_F(RestartWithLostHeadersTest, ReceiptBelowLostCertificatesStaysSmall) {
+  const TransactionKey key = cluster.get_workload().get_submissions().front()->get_key();
+  const auto count_receipt_headers = [&] {
+    const Answer answer = look_up(cluster, cluster.get_leader(), key);
+    return std::get<LookupAnswer>(answer).receipt.value().proof.finality.headers.size();
+  };
+  constexpr size_t header_count_max = 16;
+  ASSERT_LE(count_receipt_headers(), header_count_max);
+  restart_members([](ClusterMember& holder) { holder.host.get_file_system().remove_file(first_certificate_path); });
+  cluster.run_for(30s);
+  const size_t header_count = count_receipt_headers();
+  expect_known_failure("a receipt has every header up to the next certificate",
+                       [&] { EXPECT_LE(header_count, header_count_max); });
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 // Replicas beside lying and restored holders.
 
+#include "recovery/messages.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/replica_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -216,6 +218,47 @@ TEST_F(ReplicaTest, ReplicaWithALostChainReportsTheConflictAndSyncsAgain) {
       EXPECT_EQ(files.at(path), content) << path;
     }
   }
+}
+
+TEST_F(ReplicaTest, HolderServesTheRepairOfIdPages) {
+  bool has_response = false;
+  Transport& transport = replica.host.get_runtime().transport;
+  faults.edit_response = [&](uint32_t, Channel channel, Bytes& bytes) {
+    has_response |= channel == Channel::snapshot && has_alternative_tag<RecoveryMessage, IdRangesResponse>(bytes);
+    return true;
+  };
+  Bytes frame = encode(RecoveryMessage(IdRangesRequest{1, 1, {{}}}));
+  frame.push_back(static_cast<uint8_t>(Channel::snapshot));
+  ASSERT_TRUE(transport.send(make_producer_id(0), Channel::replication, std::make_shared<const Bytes>(frame)));
+  cluster.wait_until("the holder responds", [&] { return has_response; }, 5s);
+}
+
+/// Replaces all holders, in one epoch each.
+void replace_holders(SimulatedCluster& cluster) {
+  for (uint32_t index = 0; index < 4; ++index) {
+    const Submission& change =
+        cluster.change_membership({.producers = {{index, cluster.get_plan().create_producer(index)}}});
+    cluster.wait_until("the change has a receipt", [&] { return change.record.has_value(); });
+    cluster.wait_for_last_epoch();
+  }
+}
+
+TEST_F(ReplicaTest, ReplicaLeavesALostHandoverOfAnEpochThatBothChainsHaveEnded) {
+  cluster.stop_load();
+  SimulatedCluster lost_cluster({.seed = 77, .chain = {.governance_key_count = 1}});
+  SimulatedReplica lost_replica(lost_cluster, 0);
+  lost_cluster.wait_until_ready();
+  replace_holders(lost_cluster);
+  lost_replica.wait_until_current();
+  lost_cluster.run_for(2s);
+  for (uint32_t index = 0; index < 4; ++index)
+    apply_change({.validators = {{index, cluster.get_plan().create_validator()}}});
+
+  replica.has_foreign_disk = true;
+  replica.restore_disk(lost_replica.back_up_disk());
+  cluster.run_for(60s);
+  const bool is_serving = replica.get_status().is_serving();
+  expect_known_failure("no holder refutes a hand-over of an epoch that has ended", [&] { EXPECT_TRUE(is_serving); });
 }
 
 TEST_F(ReplicaTest, RefusesUntilAPendingGenerationIsFinal) {
