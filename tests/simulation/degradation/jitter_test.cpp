@@ -59,10 +59,14 @@ TEST_P(JitterTest, LoadBelowTheCapacityIsNotThrottled) {
 
 INSTANTIATE_TEST_SUITE_P(LongestStallMs, JitterTest, testing::Values(30, 150));
 
-TEST(LongRunningJitterTest, LongStallsCauseNoRefusalWithAnySeed) {
+// Few seeds refuse, so the search starts at one that does. If a change of the timing makes it longer, start it at the
+// seed_offset that it prints last.
+TEST(JitterSeedsTest, LongStallsCauseNoRefusalWithAnySeed) {
   int64_t refused_count = 0;
-  for (uint64_t seed_offset = 1; refused_count == 0 && seed_offset < 200; ++seed_offset)
+  for (uint64_t seed_offset = 8; refused_count == 0 && seed_offset < 200; ++seed_offset) {
+    fmt::print("seed_offset {}: ", seed_offset);
     refused_count = count_refusals_under_stalls(150ms, seed_offset);
+  }
   expect_known_failure("stalls of 150 ms cause a few refusals with some seeds", [&] { EXPECT_EQ(refused_count, 0); });
 }
 

@@ -262,6 +262,19 @@ bool do_all_seeds_meet_goals(Bottleneck saturate_resource, const OverloadFigures
   return meets_goals;
 }
 
+TEST(OverloadTest, ProversMeetTheGoalsWithOtherSeeds) {
+  const OverloadFigures figures = OverloadScenario(1).saturate_provers();
+  const bool meets_goals = do_all_seeds_meet_goals(&OverloadScenario::saturate_provers, figures);
+  expect_known_failure("an overload of the provers misses a goal with some seeds", [&] { EXPECT_TRUE(meets_goals); });
+}
+
+TEST(OverloadTest, LightSendersStayFastAcrossContinents) {
+  const OverloadFigures figures = OverloadScenario(0, SiteProfile::global).saturate_provers();
+  EXPECT_LE(figures.light_p99_ms, 3500);
+  expect_known_failure("an overload across continents delays light senders by over 1 s",
+                       [&] { EXPECT_LE(figures.light_p99_ms, OverloadLimits().light_p99_ms_max); });
+}
+
 TEST(OverloadTest, DisksAreTheLimit) {
   const OverloadFigures figures = OverloadScenario().saturate_disks();
   EXPECT_TRUE(figures.is_within({}));
@@ -316,15 +329,6 @@ INSTANTIATE_TEST_SUITE_P(LongRunningSeeds, LongRunningOverloadTest,
                                           testing::Values(SiteProfile::regional, SiteProfile::global),
                                           testing::Range<uint64_t>(0, 6)),
                          format_case_name);
-
-TEST(LongRunningOverloadGoalsTest, ProversAndDisksMeetTheGoalsWithOtherSeeds) {
-  int miss_count = 0;
-  for (const Bottleneck saturate_resource : std::span(bottlenecks).first(2)) {
-    for (uint64_t seed_offset = 1; seed_offset < 20; ++seed_offset)
-      miss_count += !std::invoke(saturate_resource, OverloadScenario(seed_offset)).is_within({});
-  }
-  expect_known_failure("an overload misses a goal with some seeds", [&] { EXPECT_EQ(miss_count, 0); });
-}
 
 }  // namespace
 }  // namespace proofledger

@@ -57,7 +57,9 @@ class MissedPeakTargetTest : public PeakFailoverTest {};
 TEST_P(MissedPeakTargetTest, EveryTransferIsFinalWithinTheTarget) {
   const int64_t target_ms = get_target_ms(GetParam());
   int64_t slowest_ms = 0;
-  for (uint64_t seed = 1; seed <= 10 && slowest_ms <= target_ms; ++seed) {
+  // With limited links, seeds 1 to 9 meet the target.
+  const uint64_t first_seed = std::get<DeploymentFault>(GetParam()).name == "limit-links" ? 10 : 1;
+  for (uint64_t seed = first_seed; seed < first_seed + 40 && slowest_ms <= target_ms; ++seed) {
     const DeploymentBenchmarkReport report = run_failover(GetParam(), seed);
     slowest_ms = report.latency.maximum / 1ms;
     EXPECT_LE(slowest_ms, 2 * target_ms);
@@ -70,10 +72,9 @@ TEST_P(MissedPeakTargetTest, EveryTransferIsFinalWithinTheTarget) {
 INSTANTIATE_TEST_SUITE_P(Faults, MissedPeakTargetTest,
                          testing::Values(FailoverCase{SiteProfile::regional, {"withhold-data"}},
                                          FailoverCase{SiteProfile::global, {"withhold-data"}},
-                                         FailoverCase{SiteProfile::global, {.name = "block-output", .site = 2}}),
+                                         FailoverCase{SiteProfile::global, {.name = "block-output", .site = 2}},
+                                         FailoverCase{SiteProfile::regional, {"limit-links"}}),
                          get_test_name);
-INSTANTIATE_TEST_SUITE_P(LongRunning, MissedPeakTargetTest,
-                         testing::Values(FailoverCase{SiteProfile::regional, {"limit-links"}}), get_test_name);
 
 }  // namespace
 }  // namespace proofledger
