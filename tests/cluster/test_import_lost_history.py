@@ -2,6 +2,7 @@
 
 from harness import write_csv
 from import_case import try_import
+from known_failure import expect_known_failure
 from lost_block_case import LostBlockCase
 
 
@@ -20,6 +21,8 @@ class ImportLostHistoryTest(LostBlockCase):
         options["cosigned_from_height"] = lost_height + 1
         refusal = try_import(cluster, 10, **options)
         self.assertEqual((refusal["ok"], refusal["mode"]), (False, "legacy"))
+        with expect_known_failure("a wallet that sent a transaction of a lost block cannot be imported"):
+            self.assertTrue(refusal["ok"])
         cluster.kill_node("producer-0")
         report = cluster.run_command("wallet", "import", wallet=11, **options | {"timeout": 60})
         self.assertEqual((report["mode"], report["paid_key_count"]), ("ids", 1))

@@ -10,6 +10,7 @@
 #include "storage/stored_finality.hpp"
 #include "support/bad_sector_file.hpp"
 #include "support/decorated_file_system.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -323,6 +324,8 @@ TEST_F(UnreadableHeaderTest, DiskWithManyBadSectorsIsFatal) {
   for (uint64_t index = 1; index < 100; ++index) bad_offsets[stem + ".headers"].insert(index * page_size);
   const auto store = open_headers();
   EXPECT_THROW(store->repair_headers(make_proof(1, 2050)), IoError);
+  expect_known_failure("a store replaces at most 1,024 unreadable headers",
+                       [&] { EXPECT_NO_THROW(store->repair_headers(make_proof(1, 2050))); });
 }
 
 TEST_F(UnreadableHeaderTest, BadSectorOfTheNewestHeaderSegmentIsNotFatal) {
@@ -373,6 +376,8 @@ TEST_F(UnreadableHeaderTest, StartFailsIfBadSectorsHideTheFinalHeight) {
     bad_offsets[path] = {round_up_to_page(image.files.at(path).size()) - page_size};
   EXPECT_THROW(open_headers(), IoError);
   EXPECT_TRUE(disk.copy_image().files == image.files);
+  expect_known_failure("a node does not fetch a final height that its disk hides",
+                       [&] { EXPECT_NO_THROW(open_headers()); });
 }
 
 TEST_F(UnreadablePageTest, BadSectorOfAnOffsetFileIsNotFatal) {

@@ -1,4 +1,5 @@
 #include "objects/object_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -79,6 +80,17 @@ TEST_F(ShippingTest, PrunedHolderContinuesOnlyWhatAnotherHasShipped) {
   holder.append_blocks(3);
   ASSERT_TRUE(holder.ship_all_blocks(shipper));
   EXPECT_EQ(download().value().last_header.height, 1103);
+}
+
+TEST_F(ShippingTest, BlocksAfterALostOneAreShipped) {
+  holder.append_blocks(10);
+  BlockShipper& shipper = holder.create_shipper(get_store());
+  ASSERT_TRUE(holder.ship_all_blocks(shipper));
+  holder.header_store->append(chain.make_finality_proof(make_test_headers(holder.header_store->get_last_header(), 1)));
+  holder.append_blocks(10);
+  for (int attempt = 0; attempt < 3; ++attempt) std::ignore = shipper.ship_next_blocks(holder.get_height(), {});
+  const bool is_shipped = get_store().objects.contains(keys.get_block_key(holder.get_key(holder.get_height())));
+  expect_known_failure("shipping stops at a block that every holder has lost", [&] { EXPECT_TRUE(is_shipped); });
 }
 
 TEST_F(ShippingTest, DownloadKeepsTheBlocksAfterTheLastCertificate) {

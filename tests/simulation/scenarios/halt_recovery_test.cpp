@@ -116,6 +116,24 @@ TEST_F(HaltRecoveryTest, ChainResumesAfterAThirdOfTheRecordsIsLost) {
   cluster.finish();
 }
 
+/// The parameter is the role whose members lose their keys.
+class DestroyedKeysTest : public HaltRecoveryTest, public testing::WithParamInterface<NodeRole> {};
+
+TEST_P(DestroyedKeysTest, GovernanceResumesTheChainWithoutAThirdOfTheMembers) {
+  const uint32_t lost_count = (cluster.get_chain().get_member_count(GetParam()) + 2) / 3;
+  cluster.stop_load();
+  for (uint32_t index = 1; index <= lost_count; ++index) cluster.get_member({GetParam(), index}).host.crash();
+  expect_finality_halt();
+  const Height height = cluster.get_finalized_height();
+
+  std::ignore = governance.apply_draft(governance.create_draft({.accepted_warnings = {"nodes_missing"}}));
+  cluster.run_for(30s);
+  expect_known_failure("a recovery replaces no key", [&] { EXPECT_GT(cluster.get_finalized_height(), height); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, DestroyedKeysTest, testing::Values(NodeRole::validator, NodeRole::producer),
+                         [](const auto& test) { return std::string(get_role_name(test.param)); });
+
 TEST_F(HaltRecoveryTest, HoldersReleaseTheirLockOnALostBlock) {
   cluster.stop_load();
   cluster.finish();

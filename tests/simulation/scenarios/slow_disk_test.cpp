@@ -1,4 +1,5 @@
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -38,6 +39,23 @@ INSTANTIATE_TEST_SUITE_P(Syncs, SlowDiskTest,
                            return fmt::format("{}_{}s_{}_seconds", test.param.member_count,
                                               get_role_name(test.param.role), test.param.sync_duration.count());
                          });
+
+class SlowSignerTest : public LoadedClusterTest {
+ protected:
+  SlowSignerTest() : LoadedClusterTest({.chain = {.producer_count = 5}}) {}
+};
+
+TEST_F(SlowSignerTest, SlowDiskThatCustodyNeedsCausesNoRefusal) {
+  get_successor(2).host.crash();
+  cluster.run_for(5s);
+  const Workload& workload = cluster.get_workload();
+  ASSERT_EQ(workload.count_refusals(RefusalReason::overloaded), 0);
+  get_successor(3).host.settings.sync_duration = {400ms, 400ms};
+  cluster.run_for(30s);
+  cluster.finish();
+  const uint64_t refusal_count = workload.count_refusals(RefusalReason::overloaded);
+  expect_known_failure("admission takes the slow syncs of a peer for a queue", [&] { EXPECT_EQ(refusal_count, 0); });
+}
 
 }  // namespace
 }  // namespace proofledger

@@ -1,6 +1,7 @@
 #include "availability/messages.hpp"
 #include "recovery/messages.hpp"
 #include "simulation/scenarios/history_checks.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -11,6 +12,11 @@ ClusterOptions make_sync_options() {
   options.settings.producer.snapshot_interval_transactions = 3000;
   options.settings.producer.snapshot_sync_transactions_min = 1000;
   return options;
+}
+
+/// Without the first block, replay cannot overtake a download.
+void lose_first_block(ClusterMember& holder) {
+  holder.host.get_file_system().flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
 }
 
 class SnapshotSyncTest : public LoadedClusterTest {
@@ -245,12 +251,7 @@ TEST_F(SnapshotSyncTest, LargeSnapshotIsJudgedByItsContent) {
   writer->append_accounts(std::vector(info.account_count, account));
   writer->commit();
   cluster.get_network().partition({&target.host}, {&cluster.get_leader().host, &get_follower(cluster, 3).host});
-  // Without the first block, replay cannot overtake the downloads.
-  for (const uint32_t offset : {0U, 1U, 3U}) {
-    get_follower(cluster, offset)
-        .host.get_file_system()
-        .flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
-  }
+  for (const uint32_t offset : {0U, 1U, 3U}) lose_first_block(get_follower(cluster, offset));
   erase_target();
 
   wait_for_number("snapshot_sync_failures_total");
@@ -303,6 +304,30 @@ TEST_F(SnapshotSyncTest, ProducerWithoutSpaceForSnapshotsReplaysAndRuns) {
   wait_for_number("skipped_snapshots_total");
   expect_recovery();
   EXPECT_EQ(target.get_number("snapshot_syncs_total"), 0);
+}
+
+// The deadlines allow for a few slow chunks, so this snapshot has fifteen.
+TEST(SlowSnapshotTest, SteadyDownloadOnASlowLinkIsNotAbandoned) {
+  SimulatedCluster cluster(
+      {.settings = {.producer = {.snapshot_interval_transactions = 200, .snapshot_sync_transactions_min = 1}},
+       .account_count = 240'000});
+  cluster.wait_until_ready();
+  cluster.start_load();
+  cluster.run_for(3s);
+  cluster.finish();
+  ClusterMember& target = get_follower(cluster, 2);
+  for (const uint32_t offset : {0U, 1U, 3U}) {
+    ClusterMember& source = get_follower(cluster, offset);
+    cluster.get_network().set_link_settings(target.host, source.host, {.bytes_per_second = 1'000'000});
+    lose_first_block(source);
+  }
+  target.restore_disk({});
+  target.restart();
+  const auto count_failures = [&] { return target.get_number("snapshot_sync_failures_total"); };
+  cluster.wait_until("a download ends",
+                     [&] { return count_failures() + target.get_number("snapshot_syncs_total") > 0; });
+  ASSERT_GT(target.get_number("snapshot_downloaded_bytes_total"), 0);
+  expect_known_failure("a download must reach a minimum rate", [&] { EXPECT_EQ(count_failures(), 0); });
 }
 
 }  // namespace

@@ -1,0 +1,65 @@
+// The heap that random idempotency keys take before their blocks are final.
+
+#include <malloc.h>
+
+#include "ledger/id_fixture.hpp"
+#include "producer/tail_limit.hpp"
+#include "support/known_failure.hpp"
+
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): the sanitizers define it.
+extern "C" [[gnu::weak]] size_t __sanitizer_get_current_allocated_bytes();
+
+namespace proofledger {
+namespace {
+
+int64_t measure_heap_size() {
+  // A sanitizer replaces the allocator that mallinfo2() describes.
+  if (__sanitizer_get_current_allocated_bytes != nullptr)
+    return static_cast<int64_t>(__sanitizer_get_current_allocated_bytes());
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<int64_t>(heap.uordblks + heap.hblkhd);
+}
+
+/// Wallet 1 has 64 buckets of about 100 finalized ids.
+class IdMemoryTest : public IdFixture {
+ protected:
+  static constexpr uint64_t block_size = 20;
+
+  void SetUp() override {
+    IdFixture::SetUp();
+    ledger.finalize(append_payments(6400));
+  }
+
+  /// Returns the height of the new block, which is executed but not committed.
+  Height append_payments(uint64_t count) {
+    std::vector<Transaction> transactions;
+    while (transactions.size() < count)
+      transactions.push_back(sign_attempt(1, make_attempt(1, fmt::format("{}/key", key_count++)), payment));
+    ledger.append_block(std::move(transactions));
+    return ledger.executor->get_executed_height();
+  }
+
+  uint64_t key_count = 0;
+};
+
+TEST_F(IdMemoryTest, FullTailOfRandomKeysFitsItsMemoryLimit) {
+  const ProducerSettings settings{.tail_memory_max_mib = 2};
+  const int64_t initial_size = measure_heap_size();
+  for (uint64_t count = block_size; count <= compute_tail_size_max(settings); count += block_size)
+    ledger.committer->commit_block(append_payments(block_size));
+  const int64_t tail_size = measure_heap_size() - initial_size;
+  expect_known_failure("the tail limit charges nothing for the versions of the id tries",
+                       [&] { EXPECT_LE(tail_size, int64_t{settings.tail_memory_max_mib} << 20); });
+}
+
+TEST_F(IdMemoryTest, CommitOfARandomKeyDoesNotCopyItsBucket) {
+  const Height height = append_payments(block_size);
+  const int64_t initial_size = measure_heap_size();
+  ledger.committer->commit_block(height);
+  const int64_t size_per_key = (measure_heap_size() - initial_size) / int64_t{block_size};
+  // That covers the outcome, the new entry and the copied path of the trie.
+  expect_known_failure("each key copies and hashes its whole bucket", [&] { EXPECT_LE(size_per_key, 1500); });
+}
+
+}  // namespace
+}  // namespace proofledger
