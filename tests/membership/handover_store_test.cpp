@@ -48,8 +48,8 @@ TEST_F(HandoverStoreTest, AppendedEpochsSurviveAPowerLoss) {
 TEST_F(HandoverStoreTest, EpochAfterAFailedSyncSurvivesAPowerLoss) {
   const auto failing_store = open_store();
   ASSERT_TRUE(failing_store->append(std::span(handovers).first(1)));
-  // The record and its padding are written, and the sync fails.
-  disk.arm_io_error(2);
+  // The record and its padding are written, the spare copy takes three operations, and the sync fails.
+  disk.arm_io_error(5);
   EXPECT_THROW(std::ignore = failing_store->append(std::span(handovers).subspan(1, 1)), IoError);
   ASSERT_EQ(disk.copy_image().files["/data/handovers"].size(), 2 * RecordLog::page_size);
   disk.crash_after_failed_sync();
@@ -112,7 +112,6 @@ class UnreadableHandoverTest : public HandoverStoreTest {
 TEST_F(UnreadableHandoverTest, BadSectorOfAHandoverIsNotFatal) {
   const auto store = open_store();
   for (const Handover& handover : handovers) ASSERT_TRUE(store->append({&handover, 1}));
-  ASSERT_TRUE(store->scrub_next_record());
   disk.lose_power(PowerLossMode::drop_all);
   const DiskImage image = disk.copy_image();
   for (uint64_t offset = 0; offset < image.files.at("/data/handovers").size(); offset += RecordLog::page_size) {
@@ -123,6 +122,7 @@ TEST_F(UnreadableHandoverTest, BadSectorOfAHandoverIsNotFatal) {
 
 TEST_F(UnreadableHandoverTest, OutdatedSpareCopyHidesNoEpoch) {
   for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
+  disk.open_file("/data/handovers.spare", OpenMode::read_write_create)->truncate(3 * RecordLog::page_size);
   const DiskImage image = disk.copy_image();
   EXPECT_EQ(open_with_bad_sector(3 * RecordLog::page_size), std::nullopt);
   EXPECT_TRUE(disk.copy_image().files == image.files);

@@ -41,4 +41,4 @@ An unreadable file header takes its identity from the segment's other file. Rewr
 `BadSectorOfTheNewestHeaderSegmentIsNotFatal` fails each page of both files at four lengths, appends past it with a power loss after each proof, repairs, and then makes the page
 readable again. `FailedReadChangesNoHeaderFile` now accepts a lower last header beside a bad sector, and requires the exact stored final height instead.
 
-**Hand-overs.** Their spare copy waited for the scrub, up to 10 s. It now follows after 0.5 s. Syncing it first would add a sync to the pause of every epoch change.
+**Hand-overs.** Their spare copy waited for the scrub, up to 10 s. It now follows after 0.5 s. That still left a window, which [is closed now](../membership/newest-handover-without-spare.md).

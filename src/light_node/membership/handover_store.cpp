@@ -67,7 +67,6 @@ Status HandoverStore::scrub_next_record() {
 }
 
 void HandoverStore::update_spare() {
-  // A hand-over is on the path of finality, so append() does not wait for a second sync.
   if (std::exchange(is_spare_outdated_, false)) update_spare_copy(file_system_, directory_ / file_name);
 }
 
@@ -131,6 +130,8 @@ Status HandoverStore::append(std::span<const Handover> handovers) {
     records.push_back({log_->append_record(encode(handover)), hash_content(handover)});
   }
   log_->pad_to_page_boundary();
+  // The copy is synced first, so that no durable page of the file lacks one.
+  update_spare_copy(file_system_, directory_ / file_name);
   is_spare_outdated_ = true;
   log_->sync();
   // A running replay keeps its own context.
