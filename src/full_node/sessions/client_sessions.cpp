@@ -1,5 +1,6 @@
 #include "sessions/client_sessions.hpp"
 
+#include "base/index_allocation.hpp"
 #include "net/message_memory.hpp"
 
 namespace proofledger {
@@ -22,7 +23,8 @@ void ClientSessions::open_remote_session(NodeId client, SessionIdentity identity
 
 NodeId ClientSessions::open_local_session(GrantPtr grant, LocalSessionEvents events) {
   // The transport assigns the indexes of the role `client`, so a local session has the role of its own process.
-  const NodeId client = make_producer_id(next_local_index_++);
+  const auto is_used = [this](uint32_t index) { return sessions_.contains(make_producer_id(index)); };
+  const NodeId client = make_producer_id(allocate_index(next_local_index_, is_used));
   const bool has_token = grant->token_id.has_value();
   sessions_.emplace(client, Session{.identity = {std::move(grant), has_token},
                                     .local_events = std::make_shared<const LocalSessionEvents>(std::move(events))});

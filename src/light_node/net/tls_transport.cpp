@@ -1,6 +1,7 @@
 #include "net/tls_transport.hpp"
 
 #include "base/assert.hpp"
+#include "base/index_allocation.hpp"
 #include "base/overloaded.hpp"
 #include "net/message_memory.hpp"
 
@@ -374,7 +375,8 @@ void TlsTransport::handle_authentication(const SlotPtr& slot, PeerAuthenticated 
   if (key && peer != bootstrap_peer && environment_.membership.get_chain()->get_identity_key(peer) != *key) {
     return refuse_connection(slot, {"peer_unknown", "the key has left the membership during the handshake"});
   }
-  if (peer.role == NodeRole::client) peer.index = next_client_index_++;
+  const auto is_used = [this](uint32_t index) { return links_.contains({NodeRole::client, index}); };
+  if (peer.role == NodeRole::client) peer.index = allocate_index(next_client_index_, is_used);
   slot->peer = peer;
   slot->peer_key = key;
   if (!is_selector(peer)) send_hello(*slot);
