@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from pathlib import Path
 
 from api_client import call_operation
 from harness import BIN_DIRECTORY, wait_until
@@ -87,6 +88,21 @@ class UpgradeFaultTest(UpgradeTestCase):
         self.install_until_reported()
         self.submit_change(path)
         self.wait_until_running(self.list_names(None))
+
+    def test_standby_is_the_first_victim_of_an_oom_kill_until_the_switch(self):
+        self.start_cluster(validators=4, provers=1)
+        self.install_until_reported()
+        path = self.create_signed_change(activate_release=NEXT_RELEASE)
+        change = self.read_change(path)
+        wait_until("the standby is ready", lambda: self.request_standby("producer-0", change)[1]["ready"])
+        node_directory = Path(f"/proc/{self.cluster.get_node('producer-0')['pid']}")
+        [standby_pid] = [pid for file in node_directory.glob("task/*/children") for pid in file.read_text().split()]
+        score_file = Path(f"/proc/{standby_pid}/oom_score_adj")
+        self.assertEqual(int(score_file.read_text()), 1000)
+
+        self.submit_change(path)
+        self.wait_until_running(self.list_names(None))
+        self.assertEqual(score_file.read_text(), (node_directory / "oom_score_adj").read_text())
 
     def test_standby_survives_a_registry_that_becomes_invalid_before_the_switch(self):
         self.start_cluster(validators=4, provers=1)

@@ -62,6 +62,7 @@ class ContentTest(PackageTestCase):
         for role in ROLES:
             unit_file = self.root / f"usr/lib/systemd/system/proofledger-{role}@.service"
             self.assertIn(f"\nUser=proofledger-{role}\n", unit_file.read_text())
+            self.assertIn("\nOOMPolicy=continue\n", unit_file.read_text())
             # systemd-analyze requires the program to exist.
             copy = self.workspace.directory / unit_file.name
             copy.write_text(unit_file.read_text().replace("ExecStart=", f"ExecStart={self.root}/usr/lib/proofledger/"))

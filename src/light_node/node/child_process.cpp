@@ -1,6 +1,7 @@
 #include "node/child_process.hpp"
 
 #include <fcntl.h>
+#include <linux/oom.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/codec.hpp"
@@ -125,6 +127,14 @@ ChildProcess::~ChildProcess() {
   ::kill(-pid_, SIGKILL);
   // The exit of a process with a large state takes most of a second, which the caller's thread must not wait for.
   std::thread([pid = pid_] { TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0)); }).detach();
+}
+
+void ChildProcess::raise_oom_score() const {
+  std::ofstream(fmt::format("/proc/{}/oom_score_adj", pid_)) << OOM_SCORE_ADJ_MAX;
+}
+
+void ChildProcess::restore_oom_score() const {
+  std::ofstream(fmt::format("/proc/{}/oom_score_adj", pid_)) << std::ifstream("/proc/self/oom_score_adj").rdbuf();
 }
 
 const std::optional<Status>& ChildProcess::poll_exit() {

@@ -65,6 +65,10 @@ class ChildProcess {
   ~ChildProcess();
 
   pid_t get_pid() const { return pid_; }
+  /// Makes the kernel kill the child before this process when memory runs out.
+  void raise_oom_score() const;
+  /// Gives the child the oom_score_adj of this process again.
+  void restore_oom_score() const;
   /// Returns nothing while the child runs. Any end but exit code 0 is the error "node_exited".
   const std::optional<Status>& poll_exit();
 

@@ -115,6 +115,7 @@ void InstalledReleases::start_check(ReleaseNumber release, Check& check) const {
   auto process = ChildProcess::spawn(call);
   if (process) {
     check.process = std::move(*process);
+    check.process->raise_oom_score();
   } else {
     check.result = make_error("release_failed", "{}", process.error().message);
   }

@@ -82,6 +82,7 @@ Result<Descriptor> ReleaseSwitch::start_standby(ReleaseNumber release) {
                                       .descriptors = {{takeover_descriptor, child_takeover_socket.get_number()},
                                                       {block_descriptor, child_block_socket.get_number()}}});
   PROOFLEDGER_RETURN_IF_ERROR(process);
+  (*process)->raise_oom_score();
   standby_ = {release, std::move(takeover_socket), std::move(*process)};
   return std::move(block_socket);
 }
@@ -98,6 +99,7 @@ void ReleaseSwitch::switch_release(ReleaseNumber release, std::optional<Epoch> f
   const Bytes takeover = encode(first_process_epoch);
   ProgramCall call{.arguments = installed_.make_arguments(release)};
   if (has_standby(release)) {
+    standby_->process->restore_oom_score();
     block_supervised_signals();
     close_other_descriptors(standby_->takeover_socket.get_number());
     send_record(Descriptor(takeover_descriptor), takeover);
