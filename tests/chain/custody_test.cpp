@@ -22,6 +22,24 @@ TEST(CustodyTest, DefaultPolicyLeavesThreeHonestCopiesWhereTheHolderCountAllows)
   }
 }
 
+TEST(CustodyTest, DefaultPolicyOfFourEqualSitesSurvivesTheLossOfAnyOne) {
+  constexpr uint32_t holder_count = 8;
+  for (uint32_t archive_mask = 0; archive_mask < 1U << holder_count; ++archive_mask) {
+    Membership membership;
+    for (uint32_t index = 0; index < holder_count; ++index)
+      membership.producers.push_back(make_test_producer(index, (archive_mask >> index & 1U) != 0));
+    membership.custody_policy = make_default_custody_policy(membership.producers);
+    for (uint32_t lost_domain = 0; lost_domain < 4; ++lost_domain) {
+      std::vector<CustodyAttestation> attestations;
+      for (uint32_t index = 0; index < holder_count; ++index) {
+        if (membership.producers[index].failure_domain != lost_domain)
+          attestations.push_back({.producer_index = index});
+      }
+      EXPECT_TRUE(check_custody_policy(membership, attestations)) << archive_mask << " " << lost_domain;
+    }
+  }
+}
+
 TEST(CustodyTest, RequiresEnoughDistinctSignersInAscendingOrder) {
   const TestChain chain;
   EXPECT_EQ(verify_signers(chain, {0, 2, 3}), "ok");

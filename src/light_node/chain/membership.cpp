@@ -145,10 +145,14 @@ void Membership::decode_from(Reader& reader) {
 CustodyPolicy make_default_custody_policy(std::span<const ProducerMember> producers) {
   const auto holder_count = static_cast<uint32_t>(std::ranges::count(producers, false, &ProducerMember::is_vacant));
   const uint32_t fault_count = holder_count == 0 ? 0 : (holder_count - 1) / 3;
+  std::set<uint32_t> archive_domains;
+  for (const ProducerMember& producer : producers) {
+    if (producer.is_archive) archive_domains.insert(producer.failure_domain);
+  }
   return {
       .signer_count_min = std::max(copy_count_min, std::min(fault_count + copy_count_min, holder_count - fault_count)),
       .failure_domain_count_min = copy_count_min,
-      .archive_count_min = std::ranges::count_if(producers, &ProducerMember::is_archive) >= 2 ? 1U : 0U,
+      .archive_count_min = archive_domains.size() >= 2 ? 1U : 0U,
   };
 }
 
