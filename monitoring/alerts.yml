@@ -215,6 +215,18 @@ groups:
         annotations:
           summary: The node at {{ $labels.instance }} waits for free disk space.
 
+      - alert: ProofledgerSnapshotsSkipped
+        expr: increase(proofledger_skipped_snapshots_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node at {{ $labels.instance }} could not write a snapshot.
+
+      - alert: ProofledgerIdBufferFull
+        expr: proofledger_id_buffer_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node at {{ $labels.instance }} refuses new payment ids until it can write a snapshot.
+
       - alert: ProofledgerCertificateExpiring
         expr: proofledger_certificate_remaining_seconds < 14 * 86400
         labels: {severity: warning}

@@ -267,6 +267,30 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: proofledger_skipped_snapshots_total{job="proofledger", instance="a"}
+        values: 0 0 1x70
+      - series: proofledger_id_buffer_full{job="proofledger", instance="a"}
+        values: 0 0 0 1 0
+    alert_rule_test:
+      - {alertname: ProofledgerSnapshotsSkipped, eval_time: 1m}
+      - alertname: ProofledgerSnapshotsSkipped
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: warning, instance: a}
+            exp_annotations:
+              summary: The node at a could not write a snapshot.
+      - {alertname: ProofledgerSnapshotsSkipped, eval_time: 65m}
+      - {alertname: ProofledgerIdBufferFull, eval_time: 2m}
+      - alertname: ProofledgerIdBufferFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: critical, instance: a}
+            exp_annotations:
+              summary: The node at a refuses new payment ids until it can write a snapshot.
+      - {alertname: ProofledgerIdBufferFull, eval_time: 4m}
+
+  - interval: 1m
+    input_series:
       - series: up{job="proofledger", instance="a"}
         values: 1 1 0 0 0 0 1
     alert_rule_test:

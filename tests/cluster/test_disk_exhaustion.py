@@ -2,18 +2,25 @@
 
 import contextlib
 import itertools
+import re
 import shutil
 import subprocess
 import urllib.request
 
 from daemon_case import DaemonTestCase
-from harness import wait_until
+from harness import poll_until, wait_until
+from known_failure import expect_known_failure
+from test_retention import SETTINGS as RETENTION_SETTINGS
 
 
-class DiskExhaustionTest(DaemonTestCase):
-    def setUp(self):
-        self.prepare_node("producer-3", set="producer.snapshot_interval_transactions=100")
+def fill_volume(directory, free_size):
+    """Leaves `free_size` bytes free."""
+    (directory / "filler").unlink(missing_ok=True)
+    subprocess.run(["fallocate", "--length", str(shutil.disk_usage(directory).free - free_size), directory / "filler"],
+                   check=True)
 
+
+class VolumeTestCase(DaemonTestCase):
     def move_to_own_volume(self, directory, size_mib=200):
         copy = self.get_path(f"copy-{directory.name}")
         shutil.copytree(directory, copy)
@@ -29,6 +36,11 @@ class DiskExhaustionTest(DaemonTestCase):
         process = self.start_daemon()
         wait_until("the producer is ready", lambda: self.try_fetch_status().get("ready"))
         return process
+
+
+class DiskExhaustionTest(VolumeTestCase):
+    def setUp(self):
+        self.prepare_node("producer-3", set="producer.snapshot_interval_transactions=100")
 
     def assert_waits_for_space(self, process, directory):
         def has_stopped_writing():
@@ -60,8 +72,7 @@ class DiskExhaustionTest(DaemonTestCase):
         self.move_to_own_volume(blocks, size_mib=400)
         self.start_daemon()
         wait_until("the producer is ready", lambda: self.try_fetch_status().get("ready"))
-        subprocess.run(["fallocate", "--length", str(shutil.disk_usage(blocks).free - (36 << 20)), blocks / "filler"],
-                       check=True)
+        fill_volume(blocks, 36 << 20)
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(self.node["url"] + "/metrics") as response:
             samples = dict(line.rsplit(" ", 1) for line in response.read().decode().splitlines())
@@ -79,3 +90,87 @@ class DiskExhaustionTest(DaemonTestCase):
             for index in itertools.count():
                 (self.data_directory / f"filler-{index}").touch()
         self.assert_waits_for_space(process, self.data_directory)
+
+    def test_unfinished_snapshot_does_not_keep_the_disk_full(self):
+        self.move_to_own_volume(self.data_directory)
+        paths = [self.data_directory / "snapshots" / name
+                 for name in ("00000000000000999999.snapshot.tmp", "00000000000000000001.pages")]
+        for path in paths:
+            subprocess.run(["fallocate", "--length", "92M", path], check=True)
+        self.start_daemon()
+        wait_until("the producer is ready", lambda: self.try_fetch_status().get("ready"))
+        self.assertFalse(any(path.exists() for path in paths))
+
+
+class SnapshotSpaceTest(VolumeTestCase):
+    def setUp(self):
+        self.prepare_node("producer-3", wallets=30_000,
+                          set=["producer.snapshot_interval_transactions=500", "producer.id_buffer_mib=0"])
+        self.directory = self.data_directory / "snapshots"
+        self.start_on_own_volume(self.directory)
+
+    def pay_until(self, description, get_value, **options):
+        def pay_and_get_value():
+            self.cluster.start_command("bench", rate=1000, seconds=1, timeout=5, **options).wait_for_result()
+            return get_value()
+
+        wait_until(description, pay_and_get_value)
+
+    def test_older_snapshot_makes_room_for_the_next(self):
+        self.pay_until("two snapshots exist", lambda: len(list(self.directory.glob("*.snapshot"))) == 2)
+        wait_until("no snapshot is being written", lambda: len(list(self.directory.iterdir())) == 2)
+        height = self.try_fetch_status()["finalized_height"]
+        # A snapshot requires 1.5 times its size and 16 MiB.
+        fill_volume(self.directory, max(self.directory.iterdir()).stat().st_size + (16 << 20))
+        self.pay_until("a snapshot is written", lambda: self.try_fetch_status().get("snapshot_height", 0) > height)
+
+    def test_refusal_of_new_ids_is_diagnosed(self):
+        def list_affected_nodes():
+            output = self.cluster.start_command("diagnose").wait_for_result()
+            return [row["nodes"] for row in output["findings"] if row["code"] == "id_buffer_full"]
+
+        fill_volume(self.directory, 1 << 20)
+        self.pay_until("the buffer is full", lambda: self.try_fetch_status().get("id_buffer_full"),
+                       idempotency_keys="random")
+        self.assertEqual(list_affected_nodes(), [["producer-3"]])
+        (self.directory / "filler").unlink()
+        wait_until("the finding ends", lambda: not list_affected_nodes())
+
+
+class PruningSpaceTest(VolumeTestCase):
+    def test_producer_stops_storing_blocks_in_time_to_prune(self):
+        self.prepare_node("producer-3", archives=4, set=RETENTION_SETTINGS)
+        archive_name = "producer-7"
+        self.cluster.kill_node(archive_name)
+        self.start_on_own_volume(self.data_directory)
+
+        def get_number(name):
+            return self.try_fetch_status().get(name, 0)
+
+        def read_compaction_interval():
+            text = max(self.data_directory.glob("index/OPTIONS-*[0-9]")).read_text()
+            return int(re.search(r"periodic_compaction_seconds=(\d+)", text)[1])
+
+        while not get_number("prunable_blocks"):
+            self.cluster.run_command("bench", rate=500, seconds=5)
+        fill_volume(self.data_directory, (64 << 20) - 4096)
+        wait_until("the producer reports disk_full", lambda: get_number("disk_full"))
+        self.cluster.restart_node(archive_name)
+        wait_until("the producer has pruned", lambda: get_number("pruned_height"))
+        wait_until("it has freed the space", lambda: not list(self.data_directory.rglob("*0000000001.blocks")))
+        # The volume cannot hold a second copy of the index and its reserve.
+        self.assertEqual(read_compaction_interval(), 0)
+        (self.data_directory / "filler").unlink()
+        wait_until("the producer resumes", lambda: get_number("ready") and not get_number("disk_full"))
+
+        self.cluster.kill_node(archive_name)
+        while not get_number("prunable_blocks"):
+            self.cluster.run_command("bench", rate=500, seconds=5)
+        oldest_file = min(self.data_directory.rglob("*.blocks"))
+        fill_volume(self.data_directory, 12 << 20)
+        wait_until("the producer reports disk_full", lambda: get_number("disk_full"))
+        self.cluster.restart_node(archive_name)
+        self.cluster.wait_until_ready(archive_name)
+        has_pruned = poll_until(lambda: not oldest_file.exists(), 5)
+        with expect_known_failure("a producer with under 16 MiB free never prunes"):
+            self.assertTrue(has_pruned)

@@ -7,6 +7,10 @@ namespace {
 
 /// A commit takes no further repaired block once it has this many of their transactions: about 2.5 MB.
 constexpr size_t repaired_transaction_count_target = 16384;
+/// Four times the size at which a node halts. The difference is for headers, index rows and the pruner's own files.
+constexpr uint64_t reserved_size = uint64_t{64} << 20;
+constexpr uint64_t estimated_transaction_size = 160;
+constexpr Duration space_check_interval = 100ms;
 
 }  // namespace
 
@@ -34,22 +38,46 @@ void BlockWriter::write_waiting_blocks() {
     waiting_repairs_.pop_front();
   }
   is_writing_ = !waiting_blocks_.empty();
-  if (!is_writing_) return;
-  run_job(
-      queue_,
-      [this, blocks = std::exchange(waiting_blocks_, {})] {
-        store_.append_blocks(blocks);
-        return blocks;
-      },
-      [this, callbacks = std::move(callbacks)](const std::vector<OrderedBlockPtr>& blocks) {
-        for (const OrderedBlockPtr& block : blocks) {
-          record_trace_event("block_synced", block->block->descriptor.height);
-          tree_.mark_durable(block->block->get_key());
-        }
-        for (const Callback& on_durable : callbacks) on_durable();
-        context_.request_update();
-        write_waiting_blocks();
-      });
+  if (is_writing_) commit_blocks(std::exchange(waiting_blocks_, {}), std::move(callbacks));
+}
+
+size_t BlockWriter::count_fitting_blocks(std::span<const OrderedBlockPtr> blocks) const {
+  if (reserved_directory_.empty()) return blocks.size();
+  const uint64_t available_size = context_.runtime.file_system.get_available_size(reserved_directory_);
+  uint64_t required_size = reserved_size;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    required_size += blocks[index]->block->transactions.size() * estimated_transaction_size;
+    if (required_size > available_size) return index;
+  }
+  return blocks.size();
+}
+
+void BlockWriter::commit_blocks(std::vector<OrderedBlockPtr> blocks, std::vector<Callback> callbacks) {
+  const auto append_blocks = [this, blocks] {
+    const size_t count = count_fitting_blocks(blocks);
+    if (count != 0) store_.append_blocks(std::span(blocks).first(count));
+    return count;
+  };
+  run_job(queue_, append_blocks, [this, blocks = std::move(blocks), callbacks = std::move(callbacks)](size_t count) {
+    for (const OrderedBlockPtr& block : std::span(blocks).first(count)) {
+      record_trace_event("block_synced", block->block->descriptor.height);
+      tree_.mark_durable(block->block->get_key());
+    }
+    if (count == blocks.size()) {
+      is_waiting_for_space_ = false;
+      for (const Callback& on_durable : callbacks) on_durable();
+      context_.request_update();
+      return write_waiting_blocks();
+    }
+    if (!std::exchange(is_waiting_for_space_, true)) {
+      context_.runtime.logger.error("storing no blocks until pruning or the operator frees space in {}",
+                                    reserved_directory_.string());
+    }
+    context_.request_update();
+    const std::vector remaining_blocks(blocks.begin() + static_cast<ptrdiff_t>(count), blocks.end());
+    context_.runtime.scheduler.schedule(space_check_interval,
+                                        [=, this] { commit_blocks(remaining_blocks, callbacks); });
+  });
 }
 
 }  // namespace proofledger

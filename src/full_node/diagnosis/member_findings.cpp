@@ -34,6 +34,9 @@ std::vector<Finding> list_member_findings(std::span<const NodeReport> reports) {
   add_finding("key_in_use_twice", list_nodes_with(reports, "key_in_use_twice", 1),
               "Another process uses the key of {}, and keeps replacing its links. Stop one of the two. Together they "
               "can sign conflicting messages.");
+  add_finding("id_buffer_full", list_nodes_with(reports, "id_buffer_full", 1),
+              "Nodes refuse new payment ids, because they cannot write a snapshot: {}. Their logs name the cause, "
+              "usually too little space for snapshots/. Add space; they then continue by themselves.");
   add_finding("relays_unreachable", merge_node_lists(reports, "unreachable_relays"),
               "Relays vote, but forward no vote of their group: {}. Their addresses probably accept no connection, so "
               "other validators use the producers' few spare links. Open the port, or change the address.");

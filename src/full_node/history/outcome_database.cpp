@@ -47,6 +47,8 @@ constexpr int uncompacted_table_count_max = 4 * sorted_run_count_target;
 
 /// Universal compaction may otherwise never rewrite the oldest tables, which hold the pruned rows.
 constexpr std::chrono::seconds pruning_compaction_interval = std::chrono::days(7);
+/// The free space that must remain while such a compaction holds a second copy of all tables.
+constexpr uint64_t compaction_reserve_size = uint64_t{128} << 20;
 
 struct Metadata {
   FileIdentity identity;
@@ -361,9 +363,19 @@ void OutcomeDatabase::prune_through(Height height) {
                                 [&](TableWriter& table) { table.add_row(pruned_height_key, height); }));
     throw_if_failed(verify_row(*database_, pruned_height_key, encode(height)));
   }
-  if (pruned_height_.exchange(height) != 0) return;
-  throw_if_failed(
-      database_->SetOptions({{"periodic_compaction_seconds", std::to_string(pruning_compaction_interval.count())}}));
+  const bool is_first_call = pruned_height_.exchange(height) == 0;
+  uint64_t table_size = 0;
+  database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_size);
+  const uint64_t required_size = table_size + compaction_reserve_size;
+  // A failure returns the largest size, which leaves the error to the index's own I/O.
+  std::error_code error;
+  const bool has_space = std::filesystem::space(directory_, error).available >= required_size;
+  const uint64_t interval_seconds = has_space ? pruning_compaction_interval.count() : 0;
+  if (!is_first_call && database_->GetOptions().periodic_compaction_seconds == interval_seconds) return;
+  if (!has_space) {
+    spdlog::warn("no full compaction of {} starts until {} bytes are available", directory_.string(), required_size);
+  }
+  throw_if_failed(database_->SetOptions({{"periodic_compaction_seconds", std::to_string(interval_seconds)}}));
 }
 
 void OutcomeDatabase::check_pruned_height(Height height_max) const {

@@ -291,8 +291,8 @@ void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::
   }
 }
 
-void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
-                     std::optional<Height> indexed_height) {
+void remove_old_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
+                          std::optional<Height> indexed_height) {
   if (!file_system.exists(directory)) return;
   // A process that died within commit() leaves a name that is not durable yet. It must be before older ones go.
   file_system.sync_directory(directory);
@@ -303,6 +303,11 @@ void prune_snapshots(FileSystem& file_system, const std::filesystem::path& direc
     if (indexed_height && index <= unindexed_count && unindexed_count <= index + 2) continue;
     file_system.remove_file(get_snapshot_path(directory, heights[index]));
   }
+}
+
+void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
+                     std::optional<Height> indexed_height) {
+  remove_old_snapshots(file_system, directory, retained_count, indexed_height);
   remove_temporary_snapshots(file_system, directory);
 }
 

@@ -104,9 +104,12 @@ std::vector<Height> list_snapshots(FileSystem& file_system, const std::filesyste
 /// `directory`.
 void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::path& directory);
 
-/// Removes temporary files and all but the newest `retained_count` snapshots. No writer may be open in `directory`.
-/// The snapshots from which a backfill may have to recompute results also stay: the newest up to `indexed_height`,
-/// and the two oldest above it.
+/// Removes all but the newest `retained_count` snapshots, and no page file. The snapshots from which a backfill may
+/// have to recompute results also stay: the newest up to `indexed_height`, and the two oldest above it.
+void remove_old_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
+                          std::optional<Height> indexed_height);
+
+/// Calls remove_old_snapshots(), and then remove_temporary_snapshots(). No writer may be open in `directory`.
 void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
                      std::optional<Height> indexed_height = std::nullopt);
 

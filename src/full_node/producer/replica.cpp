@@ -34,6 +34,8 @@ Replica::Replica(const HolderContext& context, const ProducerOptions& options, R
                   host_.on_block_committed(header);
                   context_.request_update();
                 }),
+      writer_(context_, *stores_.block_store, tree_,
+              options_.producer.retention_block_count != 0 ? options_.data_directory / "blocks" : ""),
       fetcher_({.context = context_,
                 .tree = tree_,
                 .pool = pool_,
@@ -225,6 +227,7 @@ void Replica::add_status(NodeStatus& status, uint64_t time_ms) const {
   status.numbers["finalized_transfers_total"] = finalized_transaction_count_;
   status.numbers["generation"] = pipeline_.get_executor().get_finalized_registry().get_generation();
   status.numbers["dropped_blocks_total"] = rolled_back_block_count_;
+  if (writer_.is_waiting_for_space()) status.numbers["disk_full"] = 1;
 }
 
 }  // namespace proofledger

@@ -110,7 +110,7 @@ class Replica {
   Pipeline pipeline_;
   BlockTree tree_{pipeline_.get_key(pipeline_.get_finalized_height())};
   BatchPool pool_{context_.peers.get_count()};
-  BlockWriter writer_{context_, *stores_.block_store, tree_};
+  BlockWriter writer_;
   BlockFetcher fetcher_;
   FinalHeaderQueue final_headers_{context_, *stores_.header_store, *stores_.block_store, pipeline_, tree_};
 

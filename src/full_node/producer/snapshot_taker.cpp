@@ -36,6 +36,11 @@ void replace_quarantined_snapshots(FileSystem& file_system, const std::filesyste
   }
 }
 
+/// A snapshot above `height` may belong to another chain, and must not displace one of this chain.
+size_t count_higher_snapshots(FileSystem& file_system, const std::filesystem::path& directory, Height height) {
+  return std::ranges::count_if(list_snapshots(file_system, directory), [&](Height other) { return other > height; });
+}
+
 }  // namespace
 
 SnapshotTaker::SnapshotTaker(Dependencies dependencies)
@@ -103,7 +108,8 @@ void SnapshotTaker::open_writer() {
   has_unwritten_ids_ = pinned_ids_.find_next_account(0).has_value();
   const uint64_t file_number = has_unwritten_ids_ ? dependencies_.runtime.random.draw_uint64() : 0;
   run_step(
-      [this, info = *current_, id_store = dependencies_.pipeline.get_id_store(), file_number]() mutable -> Status {
+      [this, info = *current_, id_store = dependencies_.pipeline.get_id_store(), file_number,
+       indexed_height = indexed_height_]() mutable -> Status {
         FileSystem& file_system = dependencies_.runtime.file_system;
         std::vector<uint64_t> page_files;
         uint64_t id_size = 0;
@@ -116,10 +122,14 @@ void SnapshotTaker::open_writer() {
           id_size = id_bucket_size_ + plan.get_page_size_max();
           page_files = id_flush_->list_files();
         }
-        PROOFLEDGER_RETURN_IF_ERROR(
-            check_snapshot_space(file_system, dependencies_.directory, info.account_count, id_size));
-        writer_ = SnapshotWriter::create(file_system, get_snapshot_path(dependencies_.directory, info.height), info,
-                                         page_files);
+        const std::filesystem::path& directory = dependencies_.directory;
+        if (!check_snapshot_space(file_system, directory, info.account_count, id_size)) {
+          // The commit would remove these anyway. Their page files stay, because `page_files` may list them.
+          const size_t higher_count = count_higher_snapshots(file_system, directory, info.height);
+          remove_old_snapshots(file_system, directory, retained_snapshot_count - 1 + higher_count, indexed_height);
+          PROOFLEDGER_RETURN_IF_ERROR(check_snapshot_space(file_system, directory, info.account_count, id_size));
+        }
+        writer_ = SnapshotWriter::create(file_system, get_snapshot_path(directory, info.height), info, page_files);
         return {};
       },
       [this] { write_next_chunk(); });
@@ -147,11 +157,8 @@ void SnapshotTaker::commit_snapshot() {
         if (id_flush_) std::exchange(id_flush_, nullptr)->adopt_pages();
         FileSystem& file_system = dependencies_.runtime.file_system;
         replace_quarantined_snapshots(file_system, dependencies_.directory, height);
-        // A higher snapshot may belong to another chain, and must not displace this one.
-        const auto higher_count = std::ranges::count_if(list_snapshots(file_system, dependencies_.directory),
-                                                        [&](Height other) { return other > height; });
-        prune_snapshots(file_system, dependencies_.directory,
-                        retained_snapshot_count + static_cast<size_t>(higher_count), indexed_height);
+        const size_t higher_count = count_higher_snapshots(file_system, dependencies_.directory, height);
+        prune_snapshots(file_system, dependencies_.directory, retained_snapshot_count + higher_count, indexed_height);
         return Status();
       },
       [this] { finish_snapshot(); });

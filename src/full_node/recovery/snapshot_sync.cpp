@@ -358,6 +358,7 @@ void SnapshotSync::finish_attempt(Duration delay) {
 
 void SnapshotSync::add_status(NodeStatus& status) const {
   status.numbers["snapshot_height"] = get_served_height();
+  status.numbers["id_buffer_full"] = context_.pipeline.get_id_store()->is_buffer_full() ? 1 : 0;
   status.numbers["id_store_failures_total"] = replaced_state_count_;
   status.numbers["snapshot_syncs_total"] = loaded_count_;
   status.numbers["snapshot_sync_failures_total"] = failed_count_;

@@ -159,6 +159,7 @@ const std::vector<CatalogEntry> catalog{
     {"id_page_bytes", "Size of the files of payment ids that the ledger state uses"},
     {"id_page_reads_total", "Pages of payment ids read from their files since the state was loaded"},
     {"id_scrub_passes_total", "Completed checks of all pages of payment ids"},
+    {"id_buffer_full", "1 while unused payment ids are refused, because no snapshot can be written"},
     {"id_store_failures_total", "Ledger states replaced because a page of payment ids was unreadable or corrupt"},
     {"snapshot_syncs_total", "Snapshots loaded from other holders"},
     {"snapshot_sync_failures_total", "Snapshot downloads that failed"},
