@@ -1,6 +1,7 @@
 #include "producer/daemon.hpp"
 
 #include "access/token_registry.hpp"
+#include "history/snapshot.hpp"
 #include "net/host.hpp"
 #include "node/release_switch.hpp"
 #include "objects/s3_store.hpp"
@@ -41,6 +42,10 @@ Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnviro
   return node;
 }
 
+void remove_temporary_files(const NodeConfig& config) {
+  remove_temporary_snapshots(get_native_file_system(), config.data_directory / "snapshots");
+}
+
 }  // namespace
 
 int run_producer_daemon(int argc, const char* const* argv, const TransportDecorator& decorate_transport,
@@ -69,6 +74,7 @@ int run_producer_daemon(int argc, const char* const* argv, const TransportDecora
                      .create_node = create_node,
                      .check_inputs = check_inputs,
                      .decorate_transport = decorate_transport,
+                     .remove_temporary_files = remove_temporary_files,
                      .run_standby = run_standby});
 }
 

@@ -1,6 +1,7 @@
 #include "replica/daemon.hpp"
 
 #include "access/token_registry.hpp"
+#include "history/snapshot.hpp"
 #include "net/host.hpp"
 #include "producer/ledger_daemon.hpp"
 #include "replica/chain_directory.hpp"
@@ -39,6 +40,11 @@ Result<DaemonNode> create_replica_node(const Runtime& runtime, const NodeEnviron
   });
 }
 
+void remove_temporary_files(const NodeConfig& config) {
+  FileSystem& file_system = get_native_file_system();
+  remove_temporary_snapshots(file_system, find_chain_directory(file_system, config.data_directory).path / "snapshots");
+}
+
 }  // namespace
 
 int run_replica_daemon(int argc, const char* const* argv) {
@@ -60,6 +66,7 @@ int run_replica_daemon(int argc, const char* const* argv) {
        .create_node = create_node,
        .check_inputs = [&](const NodeEnvironment& environment) { return check_replica_inputs(environment, options); },
        .prepare_handover_directory = [](const NodeConfig& config) { return prepare_chain_directory(config).path; },
+       .remove_temporary_files = remove_temporary_files,
        .run_standby = run_standby});
 }
 

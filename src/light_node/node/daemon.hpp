@@ -66,6 +66,8 @@ struct DaemonDefinition {
   TransportDecorator decorate_transport;
   /// Optional. Creates and returns the directory of the file `handovers`, which is the data directory by default.
   std::function<std::filesystem::path(const NodeConfig&)> prepare_handover_directory;
+  /// Optional. Removes the unfinished files of a node that is not running, before it waits for disk space.
+  std::function<void(const NodeConfig&)> remove_temporary_files;
   /// Optional. Loads the state for the first create_node while the previous release still runs the node, and returns
   /// once that has closed `block_socket`. The data directory is not locked yet.
   std::function<Status(const NodeEnvironment&, const Descriptor& block_socket)> run_standby;

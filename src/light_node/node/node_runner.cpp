@@ -243,6 +243,12 @@ Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEn
                     https_context, monitor);
   };
   const auto wait_for_disk_space = [&](std::string_view detail) {
+    try {
+      if (definition.remove_temporary_files) definition.remove_temporary_files(environment.config);
+    } catch (const IoError& error) {
+      // A copy-on-write file system can need space for a removal.
+      spdlog::warn("temporary files remain in {}: {}", directory.string(), error.what());
+    }
     const auto resume_time = std::chrono::steady_clock::now() + disk_full_duration_min;
     const auto can_resume = [&] {
       return std::chrono::steady_clock::now() >= resume_time && has_disk_space_to_resume(directory);
@@ -315,7 +321,9 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
       const auto rethrow_error = [&](const Runtime&, const NodeEnvironment&) -> Result<DaemonNode> {
         throw IoError(error);
       };
-      const auto end = run_node_or_halt({.role = definition.role, .create_node = rethrow_error},
+      const auto end = run_node_or_halt({.role = definition.role,
+                                         .create_node = rethrow_error,
+                                         .remove_temporary_files = definition.remove_temporary_files},
                                         replace_config(environment, config), https_context, monitor);
       PROOFLEDGER_RETURN_IF_ERROR(end);
       if (*end == RunEnd::stopped) return {};
@@ -336,6 +344,7 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
       config.listen_address.clear();
       selected = make_release_wait_definition(definition);
     }
+    selected.remove_temporary_files = definition.remove_temporary_files;
     auto end = run_node_or_halt(selected, replace_config(environment, config), https_context, monitor);
     // An empty or restored disk has the address of an earlier epoch, which this machine may no longer own.
     if (!end && end.error().code == "listen_failed" && *slot && environment.config.listen_address.empty() &&
