@@ -118,10 +118,9 @@ class SnapshotSpaceTest(VolumeTestCase):
 
     def test_older_snapshot_makes_room_for_the_next(self):
         self.pay_until("two snapshots exist", lambda: len(list(self.directory.glob("*.snapshot"))) == 2)
-        wait_until("no snapshot is being written", lambda: len(list(self.directory.iterdir())) == 2)
         height = self.try_fetch_status()["finalized_height"]
         # A snapshot requires 1.5 times its size and 16 MiB.
-        fill_volume(self.directory, max(self.directory.iterdir()).stat().st_size + (16 << 20))
+        fill_volume(self.directory, max(self.directory.glob("*.snapshot")).stat().st_size + (16 << 20))
         self.pay_until("a snapshot is written", lambda: self.try_fetch_status().get("snapshot_height", 0) > height)
 
     def test_refusal_of_new_ids_is_diagnosed(self):
@@ -153,7 +152,7 @@ class PruningSpaceTest(VolumeTestCase):
 
         while not get_number("prunable_blocks"):
             self.cluster.run_command("bench", rate=500, seconds=5)
-        fill_volume(self.data_directory, (64 << 20) - 4096)
+        fill_volume(self.data_directory, 60 << 20)
         wait_until("the producer reports disk_full", lambda: get_number("disk_full"))
         self.cluster.restart_node(archive_name)
         wait_until("the producer has pruned", lambda: get_number("pruned_height"))
@@ -166,9 +165,10 @@ class PruningSpaceTest(VolumeTestCase):
         self.cluster.kill_node(archive_name)
         while not get_number("prunable_blocks"):
             self.cluster.run_command("bench", rate=500, seconds=5)
+        fill_volume(self.data_directory, 8 << 20)
+        wait_until("the producer has halted",
+                   lambda: (status := self.try_fetch_status()).get("disk_full") and "prunable_blocks" not in status)
         oldest_file = min(self.data_directory.rglob("*.blocks"))
-        fill_volume(self.data_directory, 12 << 20)
-        wait_until("the producer reports disk_full", lambda: get_number("disk_full"))
         self.cluster.restart_node(archive_name)
         self.cluster.wait_until_ready(archive_name)
         has_pruned = poll_until(lambda: not oldest_file.exists(), 5)
