@@ -184,6 +184,15 @@ TEST_F(ChangeTest, SignaturesMergeInAnyOrderAndCoverTheDelta) {
   EXPECT_EQ(parse_copy(draft.file).error().code, ErrorCode("governance_unauthorized"));
 }
 
+TEST_F(ChangeTest, ArchivesInOneFailureDomainAreMarginal) {
+  const TestChain archived{{.producer_count = 6, .archive_count = 2, .validator_count = 10, .governance_key_count = 3}};
+  const EpochHistory archived_epochs(archived.get_shared_context());
+  ChangeDraft draft = draft_change(archived_epochs, {.removals = {"validator-0"}}).value();
+  EXPECT_THAT(list_warning_codes(draft, {}), Not(Contains("custody_marginal")));
+  draft.next_membership.producers[7].failure_domain = draft.next_membership.producers[6].failure_domain;
+  EXPECT_THAT(list_warning_codes(draft, {}), Contains("custody_marginal"));
+}
+
 TEST_F(ChangeTest, WarningsCountOfflineAndNewMembers) {
   const ChangeDraft draft =
       draft_edit({.additions = {make_member_file({.role = "validator"})}, .default_stake = 2}).value();

@@ -155,6 +155,20 @@ void check_validators(const Membership& membership, const NameSet& absent_member
   }
 }
 
+/// Returns a failure domain without which `present` has fewer archives than the custody policy requires.
+std::optional<uint32_t> find_required_archive_domain(const Membership& membership,
+                                                     std::span<const CustodyAttestation> present) {
+  std::multiset<uint32_t> domains;
+  for (const CustodyAttestation& holder : present) {
+    const ProducerMember& member = membership.producers[holder.producer_index];
+    if (member.is_archive) domains.insert(member.failure_domain);
+  }
+  for (const uint32_t domain : domains) {
+    if (domains.size() - domains.count(domain) < membership.custody_policy.archive_count_min) return domain;
+  }
+  return std::nullopt;
+}
+
 void check_holders(const Membership& membership, const NameSet& absent_members, std::vector<ReviewWarning>& warnings) {
   std::vector<CustodyAttestation> present;
   std::vector<JoinEndorsement> endorsements;
@@ -177,6 +191,12 @@ void check_holders(const Membership& membership, const NameSet& absent_members, 
     warnings.push_back({"custody_marginal",
                         fmt::format("One failure, such as that of {}, stops finality until another holder attests.",
                                     format_node_id(make_producer_id(holder->producer_index)))});
+  } else if (const auto domain = find_required_archive_domain(membership, present)) {
+    warnings.push_back(
+        {"custody_marginal",
+         fmt::format("The loss of failure domain {} stops finality, because the custody policy needs its "
+                     "archives. Add an archive elsewhere, or lower --custody-archives.",
+                     *domain)});
   }
   const size_t required_count = count_answering_holders_min(membership);
   const std::string fact =
