@@ -9,6 +9,3 @@ Found by a model tester of the core, in 0.3.0.
 **Fix.** The feed serves it. The request for damaged pages of ids had the same fault, and is served too. No message is new; a holder of 0.3.0 still disconnects the replica.
 
 **Tests.** `ReplicaFetchesTheTimestampsAndKeepsItsLinks` and `HolderServesTheRepairOfIdPages`.
-
-**Still open.** A new replica asks only for the header after its last one, so it never passes a header that no node has. It needs the holders' skip to the next segment,
-and its comparison of chains must then tolerate the gap. That was not tried. `NewReplicaCatchesUpPastAHeaderThatNoNodeHas` is the expected failure.

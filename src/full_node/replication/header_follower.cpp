@@ -8,6 +8,8 @@ constexpr Duration first_request_timeout = 250ms;
 constexpr uint32_t timeout_doubling_count_max = 4;
 /// After this many attempts, another damaged height has its turn.
 constexpr uint32_t repair_attempt_count_max = 6;
+/// After this many attempts, which take about 11 s, the next header counts as lost.
+constexpr uint32_t extension_attempt_count_max = 12;
 
 }  // namespace
 
@@ -17,13 +19,29 @@ HeaderFollower::HeaderFollower(Dependencies dependencies)
       sync_queue_(context_.runtime.scheduler.create_job_queue("header-sync", 1)) {}
 
 void HeaderFollower::update() {
-  update_fetch(extension_, appended_height_ + 1);
+  if (!skip_.is_storing) update_fetch(extension_, appended_height_ + 1);
+  if (const auto height = find_skip_height()) {
+    update_fetch(skip_, *height);
+  } else if (!skip_.is_storing) {
+    skip_ = {};
+  }
   if (repair_.first_height != 0 && repair_.attempts.count <= repair_attempt_count_max) {
     return update_fetch(repair_, repair_.first_height);
   }
   if (repair_.is_storing) return;
   const Height previous_height = std::exchange(repair_, {}).first_height;
   if (const auto height = store_.find_damaged_height(previous_height)) update_fetch(repair_, *height);
+}
+
+std::optional<Height> HeaderFollower::find_skip_height() {
+  if (extension_.is_storing || extension_.attempts.count <= extension_attempt_count_max) return std::nullopt;
+  const Height released_height = dependencies_.chains.find_released_height().value_or(0);
+  if (released_height <= extension_.first_height) return std::nullopt;
+  const Height height = store_.get_segment_start(released_height);
+  if (height <= extension_.first_height) return std::nullopt;
+  // No link will show that the stored headers belong to the holders' chain.
+  if (appended_height_ != 0 && !dependencies_.chains.confirm_header(store_.get_last_header())) return std::nullopt;
+  return height;
 }
 
 void HeaderFollower::update_fetch(Fetch& fetch, Height first_height) {
@@ -59,13 +77,14 @@ void HeaderFollower::request_proof(Fetch& fetch) {
 void HeaderFollower::handle_response(uint32_t sender_index, ProofResponse response) {
   if (response.proof.headers.empty()) return;
   const Height first_height = response.proof.headers.front().height;
-  Fetch& fetch = first_height == extension_.first_height ? extension_ : repair_;
+  Fetch& other_fetch = first_height == skip_.first_height ? skip_ : repair_;
+  Fetch& fetch = first_height == extension_.first_height ? extension_ : other_fetch;
   if (first_height == 0 || first_height != fetch.first_height || fetch.rejected_senders.contains(sender_index)) return;
   fetch.proofs[sender_index] = std::move(response.proof);
   context_.request_update();
 }
 
-Status HeaderFollower::verify_and_store(const FinalityProof& proof, bool is_repair) {
+Status HeaderFollower::verify_and_store(const FinalityProof& proof, bool is_repair, bool is_skip) {
   const Epoch epoch = proof.certificate.vote.epoch;
   if (!verifying_chain_ || verifying_chain_->membership.epoch != epoch) {
     verifying_chain_ = dependencies_.epochs.find_chain(epoch);
@@ -79,7 +98,7 @@ Status HeaderFollower::verify_and_store(const FinalityProof& proof, bool is_repa
     store_.repair_headers(proof);
     return {};
   }
-  PROOFLEDGER_RETURN_IF_ERROR(verify_header_parent(store_.get_last_header(), proof.headers.front()));
+  if (!is_skip) PROOFLEDGER_RETURN_IF_ERROR(verify_header_parent(store_.get_last_header(), proof.headers.front()));
   store_.append(proof);
   return {};
 }
@@ -89,7 +108,8 @@ void HeaderFollower::store_proof(Fetch& fetch, uint32_t sender_index) {
   const bool is_repair = &fetch == &repair_;
   const auto proof = std::make_shared<const FinalityProof>(std::move(fetch.proofs.extract(sender_index).mapped()));
   run_job(
-      store_queue_, [this, proof, is_repair] { return verify_and_store(*proof, is_repair); },
+      store_queue_,
+      [this, proof, is_repair, is_skip = &fetch == &skip_] { return verify_and_store(*proof, is_repair, is_skip); },
       [this, &fetch, proof, is_repair, sender_index](const Status& status) {
         fetch.is_storing = false;
         context_.request_update();

@@ -41,12 +41,14 @@ class HeaderFollower {
     bool is_storing = false;
   };
 
+  /// Returns the start of the newest segment, if no holder delivers the next header.
+  std::optional<Height> find_skip_height();
   /// Restarts `fetch` unless it is for `first_height`.
   void update_fetch(Fetch& fetch, Height first_height);
   void request_proof(Fetch& fetch);
   void store_proof(Fetch& fetch, uint32_t sender_index);
   /// Blocking.
-  Status verify_and_store(const FinalityProof& proof, bool is_repair);
+  Status verify_and_store(const FinalityProof& proof, bool is_repair, bool is_skip);
   void start_sync();
 
   const Dependencies dependencies_;
@@ -56,6 +58,8 @@ class HeaderFollower {
   JobQueue& sync_queue_;
   SourceSelector sources_{context_};
   Fetch extension_;
+  /// Extends the store past a header that no holder has. The repair then fetches the others that it has skipped.
+  Fetch skip_;
   Fetch repair_;
   /// Of the last certificate. Used only by jobs of store_queue_.
   std::shared_ptr<const ChainContext> verifying_chain_;

@@ -468,11 +468,24 @@ class RestartWithLostHeadersTest : public LoadedClusterTest {
 
 TEST_F(RestartWithLostHeadersTest, NewReplicaCatchesUpPastAHeaderThatNoNodeHas) {
   restart_members([](ClusterMember& holder) { corrupt_headers(holder, lost_height, lost_height); });
-  const SimulatedReplica replica(cluster, 0);
-  cluster.run_for(30s);
-  ASSERT_EQ(replica.get_number("live_source_count"), 4);
-  const bool is_serving = replica.get_status().is_serving();
-  expect_known_failure("a replica fetches only the header after its last one", [&] { EXPECT_TRUE(is_serving); });
+  SimulatedReplica replica(cluster, 0);
+  const auto expect_current_replica = [&] {
+    wait_for_progress();
+    const Height height = cluster.get_finalized_height();
+    cluster.wait_until("the replica serves", [&] {
+      return replica.get_status().is_serving() && replica.get_number("finalized_height") >= height;
+    });
+  };
+  expect_current_replica();
+  const LedgerChecker& ledger = cluster.get_checker().get_ledger();
+  for (Height height = lost_height + 1; height <= 2 * segment_height_count; ++height) {
+    cluster.wait_until("the skipped header is repaired",
+                       [&] { return replica.get_header_store().read_header(height).has_value(); });
+    ASSERT_EQ(replica.get_header_store().read_header(height).value(), ledger.get_header(height));
+  }
+  replica.host.lose_power();
+  replica.start_if_stopped();
+  expect_current_replica();
 }
 
 TEST_F(RestartWithLostHeadersTest, ReplicaFetchesTheTimestampsAndKeepsItsLinks) {
