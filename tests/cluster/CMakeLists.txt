@@ -8,8 +8,14 @@ foreach(test_file ${test_files})
   cmake_path(GET test_file STEM module)
   add_test(NAME cluster.${module} COMMAND /usr/bin/python3 -B -m unittest --verbose ${module}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(cluster.${module} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 1800
+  set_tests_properties(cluster.${module} PROPERTIES LABELS cluster PROCESSORS 3 TIMEOUT 1800
     ENVIRONMENT PROOFLEDGER_BIN_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+
+# These take over 80 s, and start first so that the run does not end with one of them.
+foreach(name missed_recovery payout_restore surviving_relays diagnosis_accuracy payout_quota proving_backlog client_reads
+    generations import_lost_history leader_faults damaged_survivor recomputed_results)
+  set_tests_properties(cluster.test_${name} PROPERTIES COST 100)
 endforeach()
 
 # The genesis of a stored cluster fixes its ports. port_locks.py excludes other checkouts; this only saves the wait.

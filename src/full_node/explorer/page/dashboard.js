@@ -186,7 +186,10 @@ async function updateLatestBlocks(finalizedHeight) {
     (_, index) => finalizedHeight - index,
   );
   const blocks = await Promise.all(heights.map((height) => fetchJson(`v1/blocks/${height}`))).catch(() => undefined);
-  if (blocks === undefined) return markBlocksStale();
+  if (blocks === undefined) {
+    markBlocksStale();
+    return;
+  }
   const section = getElement("blocks");
   // Replacing a link while its button is pressed would lose the click.
   if (section.querySelector("a:active") !== null) return;
