@@ -60,7 +60,9 @@ ClientPtr create_client(const std::string& genesis_file, const std::vector<std::
                         const std::optional<std::string>& token_file, const std::optional<std::string>& checkpoint,
                         std::optional<uint64_t> timeout_ms) {
   const auto chain = take_value(load_genesis_file(genesis_file));
-  ClientOptions options{.producer_addresses = endpoints, .network_thread_count = network_thread_count};
+  ClientOptions options{.producer_addresses = endpoints,
+                        .network_thread_count = network_thread_count,
+                        .stop_token = NativeThreads::get_instance().get_stop_token()};
   ClientSettings& settings = options.settings;
   if (token_file) settings.token = take_value(read_secret_file(*token_file, "token"));
   // Any other secret, such as a key, must not reach a producer.
@@ -303,6 +305,9 @@ using PaymentsTask = Task<std::vector<ResultFields>>;
 void define_module(py::module_& module) {
   using OptionalText = const std::optional<std::string>&;
   const py::call_guard<InterpreterUnlock> unlocked;
+  // Unlike the module atexit, this runs after the last Python code, which may still use a client.
+  if (Py_AtExit([] { NativeThreads::get_instance().stop_threads(); }) != 0)
+    throw py::import_error("Py_AtExit() has no free entry");
   py::register_local_exception_translator(translate_exception);
   module.attr("VERSION") = PROOFLEDGER_VERSION;
   module.def("format_address", format_address);

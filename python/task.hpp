@@ -6,9 +6,9 @@
 #include <unistd.h>
 
 #include <future>
-#include <thread>
 
 #include "client/client.hpp"
+#include "native_threads.hpp"
 
 namespace proofledger {
 
@@ -20,6 +20,7 @@ class InterpreterUnlock {
   InterpreterUnlock(const InterpreterUnlock&) = delete;
   InterpreterUnlock& operator=(const InterpreterUnlock&) = delete;
   ~InterpreterUnlock() {
+    threads_.end_unlocked_call();
     try {
       PyEval_RestoreThread(state_);
     } catch (...) {
@@ -28,7 +29,13 @@ class InterpreterUnlock {
   }
 
  private:
-  PyThreadState* state_ = PyEval_SaveThread();
+  static PyThreadState* release_lock(NativeThreads& threads) {
+    threads.begin_unlocked_call();
+    return PyEval_SaveThread();
+  }
+
+  NativeThreads& threads_ = NativeThreads::get_instance();
+  PyThreadState* state_ = release_lock(threads_);
 };
 
 using ClientPtr = std::shared_ptr<Client>;
@@ -46,7 +53,8 @@ inline ClientPtr share_client(std::unique_ptr<Client> client) {
   return {client.release(), ClientDeleter()};
 }
 
-/// A call on a thread of its own, which continues if nobody waits for it. The methods need the interpreter's lock.
+/// A call on a thread of its own, which continues until the exit if nobody waits for it. The methods need the
+/// interpreter's lock.
 template <typename Value>
 class Task {
  public:
@@ -56,15 +64,17 @@ class Task {
     check_process();
     std::promise<Value> promise;
     result_ = promise.get_future().share();
-    std::thread([promise = std::move(promise), function = std::move(function)]() mutable {
-      try {
-        // The captures end before the waiter resumes, so that this thread stops no client while the process exits.
-        Value value = Function(std::move(function))();
-        promise.set_value(std::move(value));
-      } catch (...) {
-        promise.set_exception(std::current_exception());
-      }
-    }).detach();
+    NativeThreads::get_instance().start_thread(
+        [promise = std::move(promise), function = std::move(function)]() mutable {
+          // The captures live until the thread is joined, and must not keep the client's connections open until then.
+          std::promise<Value> local_promise = std::move(promise);
+          try {
+            Value value = Function(std::move(function))();
+            local_promise.set_value(std::move(value));
+          } catch (...) {
+            local_promise.set_exception(std::current_exception());
+          }
+        });
   }
 
   bool is_done() const { return result_.wait_for(0s) == std::future_status::ready; }

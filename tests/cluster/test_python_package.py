@@ -211,6 +211,33 @@ class PythonPackageTest(PayoutTestCase):
         for _ in range(3):
             self.run_program(program)
 
+    def test_no_native_thread_runs_while_the_program_destroys_its_static_objects(self):
+        # exit() calls the first handler last. It counts the threads, and retries because /proc can list a joined one.
+        program = """if True:
+            import ctypes, sys
+            libc = ctypes.CDLL(None)
+            script = (b"count_threads() { ls /proc/$PPID/task | wc -l; }; for _ in $(seq 200); do "
+                      b"[ $(count_threads) = 1 ] && break; sleep 0.1; done; echo threads $(count_threads)")
+            libc.strdup.restype = ctypes.c_void_p
+            libc.__cxa_atexit(libc.system, ctypes.c_void_p(libc.strdup(script)), None)
+            import proofledger
+            client = proofledger.Client(sys.argv[1], timeout_seconds=86400)
+            wallet = client.load_wallet(int(sys.argv[3]), wallet_seed_file=sys.argv[2])
+            # Like a daemon thread's reference, this keeps the client beyond the interpreter's finalization.
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(client))
+            payments = [(f"key-{index}", 2, "1", "") for index in range(5000)]
+            def exit_after_the_start(frame, event, function):
+                if event == "c_call" and function.__name__ == "wait_for_result":
+                    sys.exit()
+            sys.setprofile(exit_after_the_start)
+            wallet.send_payments(payments)
+            sys.exit("the call was not interrupted")"""
+        with pause_finality(self.cluster):
+            self.assertEqual(self.run_program(program), "threads 1\n")
+        self.assertEqual(self.run_program(program), "threads 1\n")
+        self.load_wallet().send_payments([(f"key-{index}", 2, "1", "") for index in range(5000)])
+        self.assert_paid_exactly(5000 * [Row("", 2, 100)])
+
     def test_stubs_match_the_module_and_reject_a_float(self):
         native = importlib.import_module("proofledger._native")
         stub = (self.package_directory / "proofledger/_native.pyi").read_text()

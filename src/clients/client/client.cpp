@@ -89,6 +89,25 @@ struct Client::State {
   std::once_flag mismatch_flag;
   ChainMismatch mismatch;
   std::thread thread;
+  std::atomic<bool> is_stopped = false;
+  std::optional<std::stop_callback<std::function<void()>>> stop_callback;
+
+  void stop_thread() {
+    if (is_stopped) return;
+    host->stop();
+    thread.join();
+    is_stopped = true;
+  }
+
+  /// Throws only after the protocol thread has ended, because its callbacks refer to the caller's stack.
+  template <typename Value>
+  Value wait_for_value(std::future<Value>& future) const {
+    constexpr Duration stop_poll_interval = 50ms;
+    while (future.wait_for(stop_poll_interval) != std::future_status::ready) {
+      if (is_stopped) throw std::future_error(std::future_errc::broken_promise);
+    }
+    return future.get();
+  }
 
   /// Calls `start` on the protocol thread with a function that takes the value to return.
   template <typename Value, typename Start>
@@ -98,7 +117,7 @@ struct Client::State {
     host->post([promise, start = std::move(start)]() mutable {
       start([promise](Value value) { promise->set_value(std::move(value)); });
     });
-    return future.get();
+    return wait_for_value(future);
   }
 
   template <typename Value>
@@ -172,14 +191,16 @@ Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContex
     core->record_received_size(status.numbers["network_producer_received_bytes_total"]);
   });
   state->thread = std::thread([host = state->host.get()] { host->run(); });
+  state->stop_callback.emplace(options.stop_token, std::bind_front(&State::stop_thread, state.get()));
   return std::unique_ptr<Client>(new Client(std::move(state)));
 }
 
 Client::Client(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 Client::~Client() {
-  state_->host->stop();
-  state_->thread.join();
+  // This waits for a callback that runs on another thread.
+  state_->stop_callback.reset();
+  state_->stop_thread();
 }
 
 const ChainContext& Client::get_chain() const {
@@ -238,7 +259,7 @@ Result<std::vector<SubmissionResult>> Client::submit_and_wait(std::span<const Tr
     if (collector->result_count == collector->results.size())
       collector->promise.set_value(std::move(collector->results));
   };
-  return submit(submissions, collect_results).map([&] { return all_results.get(); });
+  return submit(submissions, collect_results).map([&] { return state_->wait_for_value(all_results); });
 }
 
 Result<LookupAnswer> Client::look_up_transaction(const TransactionKey& key, std::optional<uint32_t> producer_index) {
@@ -341,6 +362,10 @@ Result<AccountsAnswer> Client::fetch_accounts(std::vector<AccountId> account_ids
 
 Result<BlockData> Client::fetch_block(Height height, std::optional<uint32_t> producer_index) {
   return state_->run_query<BlockData>(BlockQuery{height}, producer_index);
+}
+
+Result<FinalityProof> Client::fetch_header_range(const HeaderRangeQuery& query) {
+  return state_->run_query<FinalityProof>(query, std::nullopt);
 }
 
 Result<StatementAnswer> Client::fetch_statement(const StatementQuery& query, std::optional<uint32_t> producer_index) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "api/transaction_status.hpp"
@@ -32,6 +33,9 @@ struct ClientOptions {
   SiteProfile site_profile = SiteProfile::none;
   /// If there are any, the client connects only to these, and a `producer_index` is an index in this list.
   std::vector<ReplicaEndpoint> replicas;
+  /// request_stop(), which no handler may call, returns once the client's threads have ended. Each call that waits for
+  /// them, then or later, throws std::future_error. Submitted transactions may still execute.
+  std::stop_token stop_token;
 };
 
 /// What a signer of format 2 needs from a final block.
@@ -91,6 +95,7 @@ class Client {
   /// Returns one or more final headers, starting exactly at `first_height`.
   Result<FinalityProof> fetch_headers(Height first_height, std::optional<uint32_t> producer_index = {});
   Result<BlockHeader> fetch_header(Height height);
+  Result<FinalityProof> fetch_header_range(const HeaderRangeQuery& query);
 
   // Confirmed by a second producer, unless the call has a producer_index or get_producer_count() is 1.
 

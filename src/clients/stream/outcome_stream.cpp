@@ -1,7 +1,5 @@
 #include "stream/outcome_stream.hpp"
 
-#include <future>
-
 #include "ledger/effects.hpp"
 #include "wallet/statement_balances.hpp"
 #include "wallet/statement_check.hpp"
@@ -156,13 +154,8 @@ class LedgerStream : public OutcomeStream {
   }
 
   Status load_outcome_counts(Height first_height, Height last_height) {
-    const auto promise = std::make_shared<std::promise<Result<Answer>>>();
-    std::future<Result<Answer>> future = promise->get_future();
-    get_client().start_query(HeaderRangeQuery{first_height, last_height}, std::nullopt,
-                             [promise](Result<Answer> answer) { promise->set_value(std::move(answer)); });
-    return future.get().map([&](const Answer& answer) {
-      for (const BlockHeader& header : std::get<FinalityProof>(answer).headers)
-        outcome_counts_[header.height] = header.outcome_count;
+    return get_client().fetch_header_range({first_height, last_height}).map([&](const FinalityProof& proof) {
+      for (const BlockHeader& header : proof.headers) outcome_counts_[header.height] = header.outcome_count;
     });
   }
 
