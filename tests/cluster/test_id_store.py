@@ -19,6 +19,22 @@ SETTINGS = ["producer.snapshot_interval_transactions=1000", "producer.snapshot_s
             "producer.scrub_interval_ms=500", "consensus.leader_timeout_ms=3000", "consensus.progress_timeout_ms=3000"]
 
 
+def force_snapshot_download(cluster, holder_name):
+    """Erases a holder, and returns once it has loaded a snapshot. No holder has an intact first block afterwards."""
+    cluster.kill_node(holder_name)
+    shutil.rmtree(cluster.get_node(holder_name)["data_directory"])
+    # Without the first block, replay cannot replace the download. A running holder could repair it from the next.
+    others = [node for node in cluster.list_nodes("producer") if node["name"] != holder_name]
+    for node in others:
+        cluster.send_signal(node["name"], signal.SIGSTOP)
+    for node in others:
+        flip_bit(min(Path(node["data_directory"]).glob("blocks/*/*.blocks")), 160)
+    for node in others:
+        cluster.send_signal(node["name"], signal.SIGCONT)
+    cluster.restart_node(holder_name)
+    wait_until("a snapshot is loaded", lambda: cluster.fetch_node_status(holder_name)["snapshot_syncs_total"])
+
+
 class IdStoreTest(ClusterTestCase):
     def setUp(self):
         self.cluster = self.workspace.start_cluster(validators=4, provers=1, account_mode="ids", set=SETTINGS)
@@ -95,18 +111,7 @@ class IdStoreTest(ClusterTestCase):
         self.assertNotIn("skipping the snapshot", (self.cluster.directory / f"logs/{HOLDER}.log").read_text())
 
     def test_erased_holder_downloads_the_ids(self):
-        self.cluster.kill_node(HOLDER)
-        shutil.rmtree(self.get_data_directory())
-        # Without the first block, replay cannot replace the download. A running holder could repair it from the next.
-        other_names = set(self.holder_names) - {HOLDER}
-        for name in other_names:
-            self.cluster.send_signal(name, signal.SIGSTOP)
-        for name in other_names:
-            flip_bit(min(self.get_data_directory(name).glob("blocks/*/*.blocks")), 160)
-        for name in other_names:
-            self.cluster.send_signal(name, signal.SIGCONT)
-        self.cluster.restart_node(HOLDER)
-        wait_until("a snapshot is loaded", lambda: self.get_number("snapshot_syncs_total"))
+        force_snapshot_download(self.cluster, HOLDER)
         self.assertGreaterEqual(self.get_number("id_page_bytes"), 40 * len(self.heights_by_id))
         self.assert_repeated_ids_conflict()
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from api_client import call_operation
 from deal_case import DealCase
 from harness import SMALL_CLUSTER, wait_until
+from test_id_store import force_snapshot_download
 
 
 class ReservationCase(DealCase):
@@ -113,6 +114,30 @@ class ReservationFaultTest(ReservationCase):
             return self.try_command(*arguments, timeout=5).get("outcome")
 
         return wait_until(f"{arguments} has an outcome", try_once)
+
+    def test_downloaded_snapshot_has_the_open_reservations(self):
+        self.cluster = cluster = self.workspace.start_cluster(
+            **SMALL_CLUSTER, set=["producer.snapshot_interval_transactions=1",
+                                  "producer.snapshot_sync_transactions_min=1"])
+        # The corrupted block must precede those of the reservations.
+        self.reserve(20, "first")
+        self.reserve(10, "voided", "5")
+        height = self.reserve(10, "captured", "7")["height"]
+        holders = cluster.list_nodes("producer")
+        wait_until("every holder has a snapshot with both reservations", lambda: all(
+            cluster.fetch_node_status(node["name"])["snapshot_height"] >= height for node in holders))
+        name, url = holders[-1]["name"], holders[-1]["url"]
+        force_snapshot_download(cluster, name)
+
+        def fetch_account():
+            return wait_until(f"{name} returns the account",
+                              lambda: call_operation(url, "getAccount", id=10)[1].get("pending"))
+
+        self.assertEqual(fetch_account()["reservations"]["amount"], "1200")
+        self.assertEqual(self.run_until_final(*self.make_command("void", 10, "voided")), "applied")
+        self.assertEqual(self.run_until_final(*self.make_command("capture", 10, "captured")), "applied")
+        wait_until(f"{name} has executed both", lambda: fetch_account()["balance"] == "99999300")
+        self.assertEqual(self.get_balances(10), ("999993.00", "999993.00"))
 
     def test_each_reservation_is_resolved_once_despite_crashes_and_an_erased_disk(self):
         self.cluster = cluster = self.workspace.start_cluster(

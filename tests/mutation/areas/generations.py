@@ -54,6 +54,7 @@ MUTATIONS = [
              [Test("governance_tests", "UncertainRecipientTest.KeptChainEndsBeforeAPaymentToARetiredAccount")]),
     Mutation("holder-attests-uncertain-payment", GUARD, "start.generation.retired_account_count == 0",
              "start.generation.number != 0",
-             [make_scenario("GenerationScenarioTest.HoldersRefuseAKeptPaymentToARetiredAccountUnlessItIsTrusted")]),
+             [make_scenario("GenerationScenarioTest.CustodyDoesNotKeepAPaymentToARetiredAccount"),
+              make_scenario("GenerationScenarioTest.HoldersRefuseAKeptPaymentToARetiredAccountUnlessItIsTrusted")]),
     disable_condition("generation-shares-its-block", RULES, "descriptor.transaction_count != 1", [VALID_START]),
 ]

@@ -33,6 +33,8 @@ MUTATIONS = [
     Mutation("stale-read-without-a-request", "src/full_node/sessions/client_sessions.hpp",
              "bool allows_stale_reads = false;", "bool allows_stale_reads = true;",
              [make_scenario("SurvivingReplicaTest.OnlyAStaleReadIsAnsweredBeforeTheRecovery")]),
+    Mutation("import-without-a-survey", "src/full_node/replication/final_block_importer.hpp", "is_enabled_ && ", "",
+             [make_scenario("SurvivingReplicaTest.HoldersImportItsBlocksOnceTheyAreSurveyed")]),
     Mutation("hand-over-without-a-survey", "src/full_node/replica/replica_node.cpp", "chains_.has_claim(index)",
              "chains_.has_claim(index) || true",
              [make_scenario("SurvivingReplicaTest.HoldersImportItsBlocksAcrossAMembershipChange")]),

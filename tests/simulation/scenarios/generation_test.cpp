@@ -71,13 +71,19 @@ class GenerationScenarioTest : public LoadedClusterTest {
     EXPECT_GT(waiting_transfer->height, header.height);
   }
 
-  /// Restores all holders with uncertified blocks that open an account and then pay it. Returns the payment.
-  const Submission& restore_payment_to_new_account() {
+  /// Orders uncertified blocks that open an account and then pay it. Returns the payment.
+  const Submission& store_payment_to_new_account() {
     const auto account_id = static_cast<AccountId>(cluster.get_checker().get_ledger().get_model().get_account_count());
     cluster.get_workload().submit_opening(0);
     cluster.run_for(300ms);
     const Submission& payment = cluster.get_workload().submit_transfer(1, account_id, 1);
     cluster.run_for(300ms);
+    return payment;
+  }
+
+  /// Restores all holders with those blocks.
+  const Submission& restore_payment_to_new_account() {
+    const Submission& payment = store_payment_to_new_account();
     for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
     restore_cluster();
     return payment;
@@ -194,6 +200,24 @@ TEST_F(GenerationScenarioTest, CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks)
 }
 
 TEST_F(GenerationScenarioTest, CustodyDoesNotKeepAPaymentToARetiredAccount) {
+  const Submission& payment = store_payment_to_new_account();
+  // The holders keep running, because restored ones would have no custody of the payment's block.
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role != NodeRole::producer) member.restore_disk(DiskBackup());
+  }
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
+  expect_finality_halt(2s);
+  const RecoveryDraft draft =
+      governance.create_draft({.accepted_warnings = {"witnesses_missing", "recipient_uncertain"}});
+  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing", "recipient_uncertain"));
+  for (uint32_t index = 0; index < holder_count; ++index)
+    ASSERT_GT(get_holder(index).get_number("available_height"), draft.get_kept_height());
+  ASSERT_TRUE(governance.apply_draft(draft));
+  EXPECT_EQ(wait_for_outcome(payment), Outcome::unknown_recipient);
+}
+
+TEST_F(GenerationScenarioTest, LyingLeaderDoesNotKeepAStoredPaymentToARetiredAccount) {
   const Submission& payment = restore_payment_to_new_account();
   const RecoveryDraft draft =
       governance.create_draft({.accepted_warnings = {"witnesses_missing", "recipient_uncertain"}});

@@ -62,9 +62,17 @@ class SurvivingReplicaTest : public ReplicaTest {
 };
 
 TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksOnceTheyAreSurveyed) {
+  size_t answer_chunk_count = 0;
+  faults.accept_request = [&](uint32_t, Channel channel, ByteSpan message) {
+    if (channel == Channel::replication && has_alternative_tag<ReplicationMessage, FinalBlocksChunk>(message))
+      ++answer_chunk_count;
+    return true;
+  };
   restore_members();
   expect_no_import();
+  EXPECT_EQ(answer_chunk_count, 0U) << "a holder has requested the replica's tip before a survey";
   expect_lossless_recovery();
+  EXPECT_GT(answer_chunk_count, 0U);
 }
 
 TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksAcrossAMembershipChange) {
