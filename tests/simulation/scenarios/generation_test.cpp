@@ -3,6 +3,7 @@
 #include "history/block_store.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -308,7 +309,8 @@ TEST_F(GenerationScenarioTest, SecondRecoveryReplacesAStartWhoseKeptBlockIsGone)
   get_holder(stored_holder_index).restart();
   ASSERT_TRUE(governance.apply_draft(first));
   cluster.run_for(10s);
-  EXPECT_FALSE(waiting_transfer->record);
+  expect_known_failure("a recovery that keeps a block which no holder has leaves the chain halted",
+                       [&] { EXPECT_TRUE(waiting_transfer->record); });
 
   const RecoveryDraft second = create_draft();
   EXPECT_THAT(governance.list_warnings(second), testing::IsEmpty());
