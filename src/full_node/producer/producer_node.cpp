@@ -247,8 +247,11 @@ bool ProducerNode::is_drained() const {
 
 void ProducerNode::broadcast_status() {
   // A producer that replays old blocks can build no witness for new ones, so its provers would be idle.
-  const bool is_draining = is_draining_ || degradation_.is_degraded() || replica_.is_replaying();
-  sequencer_.broadcast_status({.prover_thread_count = is_draining ? 0 : proving_.count_preferred_threads(),
+  const bool can_prove = !is_draining_ && !replica_.is_replaying();
+  const bool is_draining = !can_prove || degradation_.is_degraded();
+  // A degraded producer passes its provers on only if a serving one can take any.
+  const bool offers_provers = !is_draining || (can_prove && proving_.are_serving_producers_cut_off());
+  sequencer_.broadcast_status({.prover_thread_count = offers_provers ? proving_.count_preferred_threads() : 0,
                                .snapshot_height = recovery_.get_served_height(),
                                .indexed_height = stores_.outcome_index.get_indexed_height(),
                                .index_gap = recovery_.get_index_gap(),

@@ -295,11 +295,25 @@ std::optional<uint32_t> ProverPool::find_owner(uint32_t prover_index) const {
   return std::nullopt;
 }
 
+bool ProverPool::are_serving_producers_cut_off() const {
+  const auto prover_count = std::ranges::count(context_.chain->membership.provers, false, &ProverMember::is_vacant);
+  bool has_serving_producer = false;
+  for (const uint32_t index : context_.chain->leader_candidates) {
+    if (!context_.peers.is_serving(index)) continue;
+    if (index == context_.self_index ||
+        std::ssize(context_.peers.get_status(index).absent_prover_indexes) < prover_count)
+      return false;
+    has_serving_producer = true;
+  }
+  return has_serving_producer;
+}
+
 void ProverPool::update_ownership() {
+  const bool owns_all_provers = are_serving_producers_cut_off();
   for (uint32_t index = 0; index < provers_.size(); ++index) {
     const ProverMember& member = context_.chain->membership.provers[index];
     const bool was_owned = is_owned(index);
-    provers_[index].owner_index = find_owner(index);
+    provers_[index].owner_index = owns_all_provers ? context_.self_index : find_owner(index);
     // A prover may be cut off together with its home, before its link here times out.
     if (is_owned(index) != was_owned && member.home_producer != context_.self_index) {
       tracker_.set_probe_required(index, is_owned(index));

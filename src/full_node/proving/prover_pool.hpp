@@ -66,6 +66,8 @@ class ProverPool {
   /// Describes the threads that the producer at `owner_index` offers.
   ProverReport compute_report(uint32_t owner_index) const;
   uint32_t count_connected_threads() const;
+  /// Returns true if only other producers serve, and none of them reaches a prover. This one then owns all provers.
+  bool are_serving_producers_cut_off() const;
   /// Returns true if an owned prover is connected and not late.
   bool has_timely_prover() const;
   /// Returns JobResult::queue_ms of the latest result for a witness.

@@ -60,6 +60,7 @@ class ProvingService {
   /// Returns true if this producer has long had no link to a prover, while another has one. A leader needs one to
   /// merge.
   bool is_cut_off_from_provers() const;
+  bool are_serving_producers_cut_off() const { return provers_.are_serving_producers_cut_off(); }
   bool has_leases() const { return worker_.has_leases(); }
   /// Returns the provers to which this producer has no link. An archive has no such links, so it returns those that
   /// at least half of the live producers report.

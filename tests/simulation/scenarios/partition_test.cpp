@@ -28,23 +28,45 @@ class StakePartitionTest : public LoadedClusterTest {
   }
 };
 
-using LeaderWithoutProversTest = LoadedClusterTest;
+class LeaderWithoutProversTest : public LoadedClusterTest {
+ protected:
+  void expect_progress_with_prover_links_of(const ClusterMember& connected_producer) {
+    HostList producers;
+    HostList provers;
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::prover) provers.push_back(&member.host);
+      if (member.get_id().role == NodeRole::producer && &member != &connected_producer)
+        producers.push_back(&member.host);
+    }
+    cluster.get_network().partition(producers, provers);
+
+    cluster.wait_until("that producer leads", [&] { return &cluster.get_leader() == &connected_producer; }, 30s);
+    // Such a block has several leases, whose proofs only the leader merges.
+    for (int count = 0; count < 2000; ++count) cluster.get_workload().submit_transfer(1, 2, 1);
+    wait_for_progress(30s);
+    cluster.get_network().heal();
+  }
+};
 
 TEST_F(LeaderWithoutProversTest, OnlyProducerThatReachesTheProversTakesTheLead) {
-  const ClusterMember& connected_producer = get_successor(2);
-  HostList producers;
-  HostList provers;
-  for (ClusterMember& member : cluster.get_members()) {
-    if (member.get_id().role == NodeRole::prover) provers.push_back(&member.host);
-    if (member.get_id().role == NodeRole::producer && &member != &connected_producer) producers.push_back(&member.host);
-  }
-  cluster.get_network().partition(producers, provers);
+  expect_progress_with_prover_links_of(get_successor(2));
+  cluster.finish();
+}
 
-  cluster.wait_until("that producer leads", [&] { return &cluster.get_leader() == &connected_producer; }, 30s);
-  // Such a block has several leases, whose proofs only the leader merges.
-  for (int count = 0; count < 2000; ++count) cluster.get_workload().submit_transfer(1, 2, 1);
-  wait_for_progress(30s);
-  cluster.get_network().heal();
+TEST_F(LeaderWithoutProversTest, DegradedProducerKeepsProversThatNoOtherReaches) {
+  ClusterMember& producer = get_successor(2);
+  const auto set_latency = [&](DurationRange latency) {
+    for (const ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::producer && &member != &producer)
+        cluster.get_network().set_link_settings(producer.host, member.host, {.latency = latency});
+    }
+  };
+  set_latency({150ms, 150ms});
+  cluster.wait_until("the producer is degraded", [&] { return producer.get_number("degraded") != 0; }, 10s);
+
+  expect_progress_with_prover_links_of(producer);
+  EXPECT_EQ(producer.get_number("degraded"), 1);
+  set_latency(LinkSettings().latency);
   cluster.finish();
 }
 
