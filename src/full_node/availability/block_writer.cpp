@@ -73,6 +73,10 @@ void BlockWriter::commit_blocks(std::vector<OrderedBlockPtr> blocks, std::vector
       context_.runtime.logger.error("storing no blocks until pruning or the operator frees space in {}",
                                     reserved_directory_.string());
     }
+    // A loaded snapshot replaces the tree, and the fetcher refills it. Without this, the queue would have no bound.
+    std::erase_if(waiting_blocks_, [this](const OrderedBlockPtr& block) {
+      return tree_.find_entry(block->block->get_key()) == nullptr;
+    });
     context_.request_update();
     const std::vector remaining_blocks(blocks.begin() + static_cast<ptrdiff_t>(count), blocks.end());
     context_.runtime.scheduler.schedule(space_check_interval,

@@ -1,0 +1,48 @@
+#include "availability/block_writer.hpp"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulator.hpp"
+#include "support/test_chain.hpp"
+
+namespace proofledger {
+namespace {
+
+TEST(BlockWriterTest, WaitForSpaceRetainsNoBlockOfAReplacedTree) {
+  const TestChain chain;
+  const Hash& chain_id = chain.get_context().chain_id;
+  Simulator simulator(1);
+  auto& host = simulator.add_host(make_producer_id(0));
+  Runtime& runtime = host.start_runtime();
+  const SigningKey key = chain.get_signing_key(make_producer_id(0));
+  PeerTable peers(runtime, 4, 0);
+  const HolderContext context{runtime, chain.get_shared_context(), 0, key, peers, [] {}};
+  BlockTree tree({0, chain_id});
+  const auto store = BlockStore::open(runtime.file_system, "/blocks", chain_id, 16).value();
+  BlockWriter writer(context, *store, tree, "/blocks");
+  host.get_file_system().set_capacity(uint64_t{32} << 20);
+
+  const OrderedBlockPtr first_block = create_block(tree.get_tip(), 1, {});
+  OrderedBlockPtr skipped_block = create_block(first_block->block->get_key(), 2, {});
+  const BlockKey snapshot_key = skipped_block->block->get_key();
+  const std::weak_ptr<const OrderedBlock> skipped_reference = skipped_block;
+  writer.store_block(first_block);
+  writer.store_block(std::move(skipped_block));
+  simulator.run_for(1s);
+  ASSERT_TRUE(writer.is_waiting_for_space());
+
+  // Loading a snapshot replaces the tree.
+  tree = BlockTree(snapshot_key);
+  const OrderedBlockPtr next_block = create_block(snapshot_key, 3, {});
+  writer.store_block(next_block);
+  simulator.run_for(1s);
+  EXPECT_TRUE(skipped_reference.expired());
+
+  host.get_file_system().set_capacity(std::nullopt);
+  simulator.run_for(1s);
+  EXPECT_FALSE(writer.is_waiting_for_space());
+  EXPECT_TRUE(store->read_block(next_block->block->get_key()));
+}
+
+}  // namespace
+}  // namespace proofledger
