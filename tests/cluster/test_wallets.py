@@ -77,6 +77,25 @@ class WalletTest(ClusterTestCase):
         self.assertEqual([path.stat().st_mode & 0o777 for path in retired_files], [0o600] * 2)
         self.assertIn(rotated["public_key"], [run_command("key", "show", path)["public_key"] for path in retired_files])
 
+    def test_retired_keys_follow_a_symbolic_link_to_the_key_file(self):
+        first_file, second_file, link = (self.get_path(name) for name in ("linked.key", "successor.key", "current.key"))
+        self.cluster.run_command("key", "rotate", wallet=87, new_key_file=first_file)
+        link.symlink_to(first_file)
+        self.cluster.run_command("key", "rotate", wallet=87, key_file=link, new_key_file=second_file)
+        self.assertEqual(len(list(self.get_path("successor.key.retired").iterdir())), 2)
+
+    def test_repeated_rotation_writes_no_retired_key(self):
+        first_file, second_file = self.get_path("restored.key"), self.get_path("latest.key")
+        self.cluster.run_command("key", "rotate", wallet=88, new_key_file=first_file)
+        self.cluster.run_command("key", "rotate", wallet=88, key_file=first_file, new_key_file=second_file)
+        # This returns the wallet to a retired key, as a restore does.
+        self.cluster.run_command("key", "rotate", wallet=88, key_file=second_file, new_key_file=first_file)
+        directory = self.get_path("latest.key.retired")
+        modification_time = directory.stat().st_mtime_ns
+        self.cluster.run_command("key", "rotate", wallet=88, key_file=second_file, new_key_file=second_file)
+        self.assertEqual(directory.stat().st_mtime_ns, modification_time)
+        self.cluster.transfer(88, 89, "1", key_file=second_file)
+
     def test_statement_lists_debits_credits_and_failures_in_each_format(self):
         first_day = datetime.datetime.now(datetime.timezone.utc).date() - datetime.timedelta(days=1)
         credit = self.cluster.transfer(31, 30, "5.00", reference=b"=1+1".hex().ljust(32, "0"))

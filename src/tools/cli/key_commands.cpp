@@ -66,7 +66,8 @@ Result<CommandOutput> run_rotation(const RotationOptions& options, const KeySeed
                                get_retired_key_directory(options.new_key_file).string()));
     height = session->wallet.rotate_key(new_key);
   } else if (key_status) {
-    return make_error(usage_error_code, "--new-key-file {} has the key that signs the rotation",
+    return make_error(usage_error_code,
+                      "--new-key-file {} has the key that signs the rotation, which the wallet has already",
                       options.new_key_file.string());
   }
   if (!height)

@@ -11,7 +11,7 @@ namespace proofledger {
 namespace fs = std::filesystem;
 
 fs::path get_retired_key_directory(const fs::path& key_file) {
-  return fs::absolute(key_file).concat(".retired");
+  return fs::weakly_canonical(fs::absolute(key_file)).concat(".retired");
 }
 
 fs::path get_retired_key_file(const fs::path& key_file, const PublicKey& public_key) {
@@ -28,6 +28,8 @@ Status save_retired_keys(const KeySeed& old_seed, const fs::path& old_key_file, 
     }
   }
   const fs::path directory = get_retired_key_directory(new_key_file);
+  // A repeat after a restore has read every seed from `directory`, which may be read-only.
+  if (!old_key_file.empty() && get_retired_key_directory(old_key_file) == directory) return {};
   get_native_file_system().create_directories(directory);
   const DirectoryLock lock(directory);
   // A name determines the content, so replacing a file loses no key.

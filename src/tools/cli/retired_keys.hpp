@@ -7,6 +7,7 @@
 
 namespace proofledger {
 
+/// If `key_file` is a symbolic link, the directory is beside its target.
 std::filesystem::path get_retired_key_directory(const std::filesystem::path& key_file);
 
 /// Returns the path that `public_key` has among the retired keys of `key_file`. It need not exist.
