@@ -1,6 +1,8 @@
 """Follows "Restoring a whole cluster" of docs/operate/backup.md, after changes of authority that the backup lacks."""
 
+import re
 import shutil
+from pathlib import Path
 
 from harness import run_command, wait_until
 from known_failure import expect_known_failure
@@ -14,7 +16,7 @@ ROTATED, FROZEN, HOT, SHARED, RECOVERABLE, PAYER, PARTNER, LEGACY = range(10, 18
 class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
     def setUp(self):
         topology_file = self.get_path("topology.toml")
-        topology_file.write_text(TOPOLOGY)
+        topology_file.write_text(TOPOLOGY + "replica_count = 1\n")
         self.cluster = self.workspace.add_cluster()
         self.cluster.run_command("genesis", topology=topology_file, wallets=100, account_mode="legacy")
         self.registry_file = self.cluster.directory / "tokens.json"
@@ -45,6 +47,8 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         run("wallet", "recovery", "set", wallet=RECOVERABLE, recovery_wallet=RECOVERY_WALLET, recovery_delay=3600)
         for wallet in PAYER, PARTNER:
             run("wallet", "enable-ids", wallet=wallet)
+        run("reservation", "create", "--from", PAYER, to=PARTNER, resolver=PARTNER, amount="7.00", valid_for=86400,
+            idempotency_key="withdrawn order")
         height = run("reservation", "create", "--from", PAYER, to=PARTNER, resolver=PARTNER, amount="50.00",
                      valid_for=86400, idempotency_key="remittance")["height"]
         wait_until("producer-0 has the reservation",
@@ -61,6 +65,8 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         run("wallet", "recovery", "remove", wallet=RECOVERABLE)
         run("wallet", "enable-ids", wallet=LEGACY)
         run("reservation", "capture", "--from", PAYER, reservation="remittance")
+        run("reservation", "void", "--from", PAYER, reservation="withdrawn order")
+        run("wallet", "cancel", wallet=PAYER, idempotency_key="paid in cash")
 
     def replace_governance_key(self):
         """Returns the effects that the draft lists."""
@@ -78,6 +84,10 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
     def list_status_codes(self, token_file):
         return [self.get_status_code("/v1/accounts/7", token_file, node["name"])
                 for node in self.cluster.list_nodes("producer")]
+
+    def get_holder_token_file(self):
+        config_file = Path(self.cluster.get_node("replica-0")["config_file"])
+        return config_file.parent / re.search(r"holder_token_file = '(.*)'", config_file.read_text())[1]
 
     def test_restore_locks_no_funds_and_revives_no_authority(self):
         self.prepare_wallets()
@@ -98,6 +108,9 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         operator_token = self.get_path("operator.token")
         run_command("token", "issue", registry=self.get_path("restore-tokens.json"), accounts="0-99",
                     output=operator_token)
+        self.get_holder_token_file().rename(self.get_path("holder.token"))
+        run_command("token", "issue", registry=self.get_path("restore-tokens.json"), accounts="0-4294967295",
+                    output=self.get_holder_token_file())
         self.install_registry("restore-tokens.json")
         for node in self.cluster.list_nodes("producer"):
             (self.get_data_directory(node["name"]) / "latest-tokens.json").unlink(missing_ok=True)
@@ -122,7 +135,14 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         self.install_registry("latest-tokens.json")
         self.cluster.run_command("token", "publish")
         wait_until("the holders have the revocation", lambda: self.list_status_codes(revoked_token) == [401] * 4)
+        self.get_path("holder.token").replace(self.get_holder_token_file())
+        self.cluster.restart_node("replica-0")
+        wait_until("the replica serves clients",
+                   lambda: self.get_status_code("/v1/accounts/7", self.client_token, "replica-0") == 200)
 
+        self.assertEqual(self.pay(PAYER, idempotency_key="paid in cash"), "cancelled")
+        self.assertNotEqual(self.send("reservation", "capture", "--from", PAYER, reservation="withdrawn order"),
+                            "applied")
         self.assertEqual(self.pay(ROTATED, key_file=self.get_path("third")), "applied")
         self.assertEqual(self.pay(FROZEN), "sender_frozen")
         self.assertEqual(self.pay(HOT, key_file=self.get_path("hot")), "wrong_key")

@@ -8,7 +8,10 @@ refunded captured reservations, and [made backups useless](../../bugs/backup/des
 ## Argument
 
 Take two histories that are equal up to the backup. In one a wallet is then frozen, and in the other it is not. The restored disks are equal, so no rule that reads only them can refuse the wallet's next payment in the first and
-apply it in the second. The same holds for a revoked key and a capture. The difference must come from outside: from a signer who repeats the change, or from a receipt. This argument has had no independent review.
+apply it in the second. The same holds for a revoked key and a capture. The difference must come from outside: from a signer who repeats the change, or from a receipt.
+
+An [independent review](../../reviews/restores-and-full-disks.md) accepts that no rule can *reconstruct* a lost change. It does not follow that no fix exists: a rule may refuse the payment in both histories
+until an authority confirms, as a generation already does for openings. That costs availability, needs a rules version, and is untried. Nor does the argument cover the replay of lost governance changes, which a generation could void.
 
 ## Options
 
@@ -18,7 +21,7 @@ The first three were rejected by reasoning; none was built or modelled.
 |---|---|
 | Execute changes from their receipts | Whoever holds the receipts chooses the subset, such as a freeze without its later unfreeze. A rehearsal's receipts verify too. |
 | Let the keys of a later hand-over sign the recovery | A rehearsal with the production keys has valid hand-overs too, to keys that nobody guards |
-| A generation extends open reservations | It also extends those whose void was lost, and their resolver can then capture funds that the payer saw released |
+| A generation extends open reservations | It also extends those whose void was lost, and their resolver can then capture funds that the payer saw released. It can do so today too, until the original expiry, unless the void is repeated. |
 | Keep retired keys, and repeat the changes before clients are admitted | Chosen. It needs no new rule, so it works for every released chain. It depends on the operator. |
 
 Clients are locked out with a second token registry, which nodes already reload. A new switch would add a setting with the same effect.
