@@ -7,3 +7,5 @@
 - **Test:** `test_report_of_a_restarted_member_replaces_one_with_a_later_time` in `test_member_reports.py`.
 - **Cost:** The message is unchanged, but now also goes from holders to members, which 0.3.0 ignores. So the correction needs this version on the member, its relay and the holder. A member of 0.3.0 no longer has the exception.
 - **What remains:** If only a holder that was down has the outdated report, it spreads on that holder's return, until the member repeats its own within 5 minutes.
+- **Regression:** A model tester confirmed that a member of 0.3.0 loses the exception for a clock that was over an hour fast. Restoring it beside the new order would let two holders replace each other's reports,
+  and would serve only earlier programs. The changelog has the upgrade step, and `ReportOfAnEarlierVersionFollowsACorrectedClock` is expected to fail.
