@@ -13,8 +13,7 @@ A model tester who wrote none of the change ran the programs as separate process
 | Python: 15,599 exceptions from a signal handler, 6 threads on a stream or on 300 keys, 40 forks under load | Nothing was skipped or repeated, and each key was new exactly once |
 | A webhook with 10 kills and 54 broken responses | All 3,000 events arrived, with stable bodies |
 
-Leads, not fixed: a title that is an uncomputed formula, or that only its number format shows, is not checked for units. `wallet open-file --results` replaces a payout's results file.
-`add-ids` copies an amount of over 15 digits as the sheet rounds it.
+The remaining leads and the ignored options were [fixed later](payout-file-checks.md).
 
 ## The altered tests
 

@@ -116,6 +116,57 @@ class CorporateFileTest(PayoutTestCase):
                                          **{"from": "2020-01-02"})
         self.assert_error(output, "usage_invalid", "--from")
 
+    def test_no_other_output_replaces_the_results_of_a_payout(self):
+        rows = make_rows(2)
+        self.pay_message(rows)
+        results = self.results_file.read_bytes()
+        public_key = run_command("key", "create", self.get_path("customer.key"))["public_key"]
+        path = write_csv(self.get_path("openings.csv"), ["id", "public_key"], [("opening-1", public_key)])
+        for arguments in [
+            ["wallet", "open-file", path, "--registrar", 0, "--results"],
+            ["wallet", "open-file", path, "--registrar", 0, "--dry-run", "--results"],
+            ["wallet", "statement", "--wallet", self.sender, "--csv"],
+            ["transfer", "--from", self.sender, "--to", 1, "--amount", 1, "--idempotency-key", "a", "--receipt"],
+        ]:
+            with self.subTest(arguments):
+                self.results_file.write_bytes(results)
+                output = self.cluster.run_command(*arguments, self.results_file, expected_exit_code=1)
+                self.assert_error(output, "file_exists", "results of a payout")
+                self.assertEqual(self.results_file.read_bytes(), results)
+        self.assert_paid_exactly(rows)
+
+    def test_option_of_another_format_is_refused_except_in_a_profile(self):
+        rows = [Row("INV-1", 1, 500)]
+        table = [["id", "recipient", "amount"], ["INV-1", 1, 5]]
+        csv_file = write_csv(self.get_path("formats.csv"), table[0], table[1:])
+        xml_file = write_credit_transfers(self.get_path("formats.xml"), self.sender, rows, "2026-01-31")
+        xlsx_file = self.get_path("formats.xlsx")
+        workbook = openpyxl.Workbook()
+        for cells in table:
+            workbook.active.append(cells)
+        workbook.save(xlsx_file)
+        profile_file = self.get_path("formats.toml")
+        profile_file.write_text('sheet = "Sheet"\nencoding = "windows-1252"\ndecimal-separator = "comma"\n')
+
+        for option, accepted_files in [
+            (["--sheet", "Sheet"], [xlsx_file]),
+            (["--encoding", "windows-1252"], [csv_file]),
+            (["--decimal-separator", "comma"], [csv_file, xlsx_file]),
+            (["--ignore-execution-date"], [xml_file]),
+            (["--profile", profile_file], [csv_file, xlsx_file, xml_file]),
+        ]:
+            for path in csv_file, xlsx_file, xml_file:
+                with self.subTest(option=option, path=path):
+                    output = self.cluster.run_command(
+                        "payout", path, "--from", self.sender, *option, currency="USD", count=1, total=5,
+                        plain_ids=True, dry_run=True, expected_exit_code=0 if path in accepted_files else 2)
+                    if path not in accepted_files:
+                        self.assert_error(output, "usage_invalid", f"{option[0]} applies only to")
+        for arguments in (["payout", "add-ids", csv_file, "--prefix", "a-"],
+                          ["wallet", "open-file", csv_file, "--registrar", 0, "--dry-run"]):
+            run = run_command if "add-ids" in arguments else self.cluster.run_command
+            self.assert_error(run(*arguments, sheet="Sheet", expected_exit_code=2), "usage_invalid", "--sheet applies")
+
     def test_file_opens_each_wallet_once(self):
         keys = [run_command("key", "create", self.get_path(f"owner-{index}.key"))["public_key"] for index in range(2)]
 

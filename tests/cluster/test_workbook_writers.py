@@ -7,6 +7,7 @@ import openpyxl
 import xlsxwriter
 
 from harness import run_command
+from known_failure import expect_known_failure
 from payout_case import PayoutTestCase, Row, read_csv
 
 # LibreOffice 7.4 wrote these, by `soffice --headless --convert-to xlsx`. Both have ROWS, with a title, formulas, dates,
@@ -85,6 +86,54 @@ class WorkbookWriterTest(PayoutTestCase):
             self.assert_refused(self.write_with_xlsxwriter(edit_sheet), message_part)
         self.assert_refused(FIXTURES / "libreoffice-filtered.xlsx", "line 4: the row is hidden or filtered")
         self.assert_paid_exactly([])
+
+    def write_with_cell(self, cell_name, value, number_format="General"):
+        def edit_sheet(sheet):
+            sheet[cell_name] = value
+            sheet[cell_name].number_format = number_format
+
+        return self.write_with_openpyxl(edit_sheet)
+
+    def test_title_or_footer_that_may_show_a_unit_is_refused(self):
+        date = datetime.date(2027, 1, 31)
+        for cell, code, message_part in [
+            (("A1", '="Amounts in "&"EUR"'), "xlsx_invalid", "A1 may state a unit, and is a formula"),
+            (("A1", "Payroll", '@" in EUR"'), "xlsx_invalid", "A1 may state a unit, and has a number format"),
+            (("A5", "Total", '@" in EUR"'), "xlsx_invalid", "A5 may state a unit, and has a number format"),
+            (("A1", date, '"Payroll in EUR, "mmm yyyy'), "currency_mismatch", '"EUR"'),
+            (("A1", 2027, '0" (000s)"'), "currency_mismatch", '"000"'),
+            (("C5", 1234.8, '0" EUR"'), "currency_mismatch", '"EUR"'),
+        ]:
+            with self.subTest(cell):
+                self.assert_error(self.pay_workbook(self.write_with_cell(*cell), 1), code, message_part)
+        self.assert_paid_exactly([])
+        for cell in [("A1", date, '"Payroll in USD, "mmm yyyy'), ("A1", date, "[$-409]m/d/yy h:mm AM/PM"),
+                     ("A1", 0.5, "0%"), ("C5", 1234.8, '"$"#,##0')]:
+            self.pay_workbook(self.write_with_cell(*cell))
+        self.assert_paid_exactly(ROWS)
+
+    def test_footer_whose_uncomputed_formula_states_a_unit_is_refused(self):
+        path = self.write_with_cell("D5", '="Amounts in "&"EUR"')
+        self.cluster.start_command("payout", path, "--from", self.sender, currency="USD", count=2, total="1234.80",
+                                   plain_ids=True, results=self.results_file).process.communicate()
+        balances = self.cluster.export_balances()
+        with expect_known_failure("a footer's uncomputed formula is not checked for units"):
+            self.assertEqual(balances, self.initial_balances)
+
+    def test_numbered_copy_has_no_rounded_amount_and_keeps_the_unit_of_a_title(self):
+        def number_rows(cell_name, *cell, expected_exit_code=0):
+            workbook = openpyxl.load_workbook(self.write_with_cell(cell_name, *cell))
+            workbook.active["A2"] = "Name"
+            workbook.save(self.get_path("unnumbered.xlsx"))
+            return run_command("payout", "add-ids", self.get_path("unnumbered.xlsx"), prefix="a-",
+                               expected_exit_code=expected_exit_code)
+
+        for amount in 12345678901234.56, 12345678901234.01, 123456789.12345678:
+            with self.subTest(amount):
+                self.assert_error(number_rows("C3", amount, expected_exit_code=1), "xlsx_invalid", "may have rounded")
+        for amount in 123456789012.34, "12345678901234.56":
+            self.assertIn(f",{amount},", number_rows("C3", amount)["text"])
+        self.assertIn("in EUR", number_rows("A1", datetime.date(2027, 1, 31), 'mmm yyyy" in EUR"')["text"])
 
     def test_legs_and_openings_have_the_same_rules(self):
         public_key = run_command("key", "create", self.get_path("owner.key"))["public_key"]

@@ -225,7 +225,8 @@ TEST_F(PayoutFileTest, RecognizesNumericScalesAndAbbreviationsInATitle) {
   const auto read_title = [&](std::string_view title) {
     return read_rows(fmt::format("\"{}\"\nid,recipient,amount\na,2,5", title), 1, 500);
   };
-  for (const char* title : {"January 2027 (000s)", "Amounts in 1,000 USD", "USD 1,000s", "Unit: 1000", "Ccy: eur"})
+  for (const char* title :
+       {"January 2027 (000s)", "Amounts in 1,000 USD", "USD 1,000s", "Unit: 1000", "Ccy: eur", "in 1 000 USD"})
     EXPECT_THAT(read_title(title), StartsWith("error currency_mismatch")) << title;
   for (const char* title : {"Amounts in U.S. dollars", "Paid in 2000", "Total 1 000 000", "Total 1,000", "Ccy: usd"})
     EXPECT_EQ(read_title(title), "a>2:500") << title;
@@ -238,7 +239,8 @@ TEST_F(PayoutFileTest, RecognizesAUnitInAnyCaseOfTheAmountColumn) {
     profile.column_assignments = {"amount=" + name};
     return read_rows("id,recipient," + name + "\na,2,5", 1, 500);
   };
-  for (const char* name : {"amount_eur", "eur_amount", "AmountEUR", "AmountEur", "amountCents", "amountInCents"})
+  for (const char* name :
+       {"amount_eur", "eur_amount", "AmountEUR", "AmountEur", "amountCents", "amountInCents", "amount_eur_net"})
     EXPECT_THAT(read_column(name), StartsWith("error currency_mismatch")) << name;
   for (const char* name : {"amount_usd", "AmountInUsd", "Top-up amount", "NetPay"})
     EXPECT_EQ(read_column(name), "a>2:500") << name;
@@ -263,9 +265,10 @@ TEST_F(PayoutFileTest, RefusesADateThatASpreadsheetOfAnyLanguageRewrote) {
         "31. Januar 2027", "Jan 31, 2027", "27-Jan",   "01.2027",      "1/2027",        "01-2027",
         "2027/01",         "2027.01",      "01/27",    "2027. 01. 31."})
     EXPECT_THAT(read_period(field), HasSubstr("is a date in a spreadsheet's format")) << field;
-  for (const std::string field : {"1/31/2027 12:00:00 AM", "31-Jan-27 1:00 pm", "31-01-27"})
+  for (const std::string field :
+       {"1/31/2027 12:00:00 AM", "31-Jan-27 1:00 pm", "31-01-27", "01-31-27", "1/31/27 12:00 a.m."})
     EXPECT_THAT(read_period(field), HasSubstr("is a date in a spreadsheet's format")) << field;
-  for (const std::string field : {"2027-01-31 AM", "20-45-77", "1-2-3"})
+  for (const std::string field : {"2027-01-31 AM", "20-45-77", "12-34-56", "1-2-3"})
     EXPECT_EQ(read_period(field), "s:" + field + ">2:100");
   for (const std::string field : {"2027-01", "2027-01-31", "INV-27", "inv-27", "row-10", "PRO-12", "emp-2027",
                                   "13/2027", "may-1042", "2027-0001"})

@@ -186,9 +186,12 @@ class TableReader {
                        const SheetRow* sheet_row = nullptr) {
     for (size_t index = 0; index < field_indexes_.size(); ++index) selected_fields_[index] = get_field(fields, index);
     const CsvRecordKind kind = classify_record(fields, sheet_row);
-    if (on_record_)
+    if (sheet_row != nullptr && (kind == CsvRecordKind::title || kind == CsvRecordKind::skipped)) {
+      handle_title_or_footer(*sheet_row, kind);
+    } else if (on_record_) {
       on_record_({kind, line_number, delimiter_, fields,
                   sheet_row == nullptr ? std::span<const CellKind>() : sheet_row->kinds});
+    }
     if (sheet_row != nullptr && has_header())
       (kind == CsvRecordKind::row ? row_numbers_ : skipped_row_numbers_).push_back(static_cast<uint32_t>(line_number));
     if (kind == CsvRecordKind::title && !format_.controlled_key_index && !is_delimiter_declaration(fields)) {
@@ -254,6 +257,24 @@ class TableReader {
     return {"xlsx_invalid", fmt::format("{}{} in cell {} {}", escape_field(header_[column_index]),
                                         field.empty() ? "" : " " + quote_field(field),
                                         format_cell_name(column_index, row_number), problem)};
+  }
+
+  /// Such a record may state a unit, so `on_record_` gets the text of its number formats too. A footer may have an
+  /// uncomputed formula, as every total that a library writes is one.
+  void handle_title_or_footer(const SheetRow& row, CsvRecordKind kind) {
+    if (!on_record_) return;
+    CsvFields fields = row.fields;
+    for (const auto& [column_index, label] : row.format_labels) fields[column_index].append(" ").append(label);
+    on_record_({kind, row.number, delimiter_, fields, row.kinds});
+    const auto cell_kind = std::ranges::find_if(row.kinds, [&](CellKind other) {
+      return other == CellKind::formatted_text ||
+             (other == CellKind::uncomputed_formula && kind == CsvRecordKind::title);
+    });
+    if (cell_kind == row.kinds.end()) return;
+    errors_.add_error(row.number,
+                      {"xlsx_invalid", fmt::format("cell {} may state a unit, and {}",
+                                                   format_cell_name(cell_kind - row.kinds.begin(), row.number),
+                                                   describe_cell_problem(*cell_kind, /*is_amount=*/false))});
   }
 
   /// Accepts a row only if the sheet shows each field that is read. Marks an amount that is a number.

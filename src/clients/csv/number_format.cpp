@@ -24,10 +24,13 @@ struct FormatSection {
   /// grouping literal, "-" for that literal, "L" for any other, and "X" for what is not supported.
   std::string pattern;
   std::string label;
+  /// The literals untrimmed, with a space for each placeholder.
+  std::string literal_text;
   bool has_brackets = false;
   bool has_condition = false;
 
   void add_literal(std::string_view text) {
+    literal_text += text;
     text = trim_white_space(text);
     const bool is_padding = text.empty() || text == "'";
     pattern += is_padding ? ' ' : text == "-" ? '-' : 'L';
@@ -91,12 +94,18 @@ void add_brackets(std::string_view content, FormatSection& section) {
 
 std::vector<FormatSection> parse_sections(std::string_view code) {
   constexpr std::string_view general_name = "General";
+  constexpr std::string_view day_period_name = "AM/PM";
   std::vector<FormatSection> sections(1);
   while (!code.empty()) {
     FormatSection& section = sections.back();
     if (boost::istarts_with(code, general_name)) {
       code.remove_prefix(general_name.size());
       section.pattern += 'G';
+      continue;
+    }
+    if (boost::istarts_with(code, day_period_name)) {
+      code.remove_prefix(day_period_name.size());
+      section.pattern += 'h';
       continue;
     }
     const std::string_view character = take_character(code);
@@ -114,6 +123,7 @@ std::vector<FormatSection> parse_sections(std::string_view code) {
       add_brackets(take_until(code, ']'), section);
     } else if (std::string_view("ymdhs0#?.,/@%").find(symbol) != std::string_view::npos) {
       section.pattern += symbol;
+      section.literal_text += ' ';
     } else {
       section.add_literal(character);
     }
@@ -174,6 +184,7 @@ NumberFormat parse_number_format(std::string_view code) {
     if (index >= text_section_index || pattern.find('@') != std::string_view::npos)
       format.shows_text_unchanged &= pattern == "@" || pattern == "G";
   }
+  if (format.kind != NumberFormat::Kind::number) format.label = trim_pattern(sections.front().literal_text, " :-");
   if (code.find_first_not_of('0') == std::string_view::npos) format.padded_digit_count = code.size();
   format.is_plain = format.padded_digit_count != 0 || boost::iequals(code, "General") || code == "@";
   return format;

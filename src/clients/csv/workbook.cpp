@@ -280,6 +280,7 @@ class Workbook::SheetReader : public XmlHandler {
     row_.is_hidden = is_element_hidden(element, "ht", row_height_min);
     row_.fields.clear();
     row_.kinds.clear();
+    row_.format_labels.clear();
     next_column_index_ = 0;
     row_size_ = 0;
     return {};
@@ -343,6 +344,13 @@ class Workbook::SheetReader : public XmlHandler {
     PROOFLEDGER_RETURN_IF_ERROR(kind);
     if (*kind == CellKind::uncomputed_formula) value_ = "#N/A";
     if (value_.empty()) return {};
+    const std::string& label = get_cell_format().label;
+    const bool lacks_label = *kind == CellKind::localized_date || *kind == CellKind::unsupported_format ||
+                             *kind == CellKind::hidden_decimals;
+    if (lacks_label && !label.empty()) {
+      row_.format_labels[column_index_] = label;
+      row_size_ += label.size();
+    }
     row_size_ += value_.size();
     if (row_size_ > csv_record_size_max)
       return make_cell_error(fmt::format("makes its row exceed {} bytes", csv_record_size_max));

@@ -2,6 +2,7 @@
 
 // Reads the stored values of an xlsx file (ECMA-376). It computes no formula and follows no external link.
 
+#include <map>
 #include <vector>
 
 #include "csv/number_format.hpp"
@@ -24,6 +25,8 @@ struct SheetRow {
   std::vector<CellKind> kinds;
   /// Also by a filter or a collapsed group.
   bool is_hidden = false;
+  /// By column index, the text that a number format shows and the field lacks.
+  std::map<size_t, std::string> format_labels;
 };
 
 /// Cells, empty ones included, that have a kind which SheetRow does not report. All bounds are inclusive.

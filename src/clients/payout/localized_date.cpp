@@ -86,7 +86,9 @@ DateShape parse_shape(std::string_view text) {
     // As in "enero de 2027".
     if (part == "de") continue;
     const bool follows_time = shape.separated_parts.find(':') != std::string::npos;
-    if (follows_time && (boost::iequals(part, "AM") || boost::iequals(part, "PM"))) continue;
+    // The points of "a.m." separate its letters.
+    const auto equals_part = [&](const char* name) { return boost::iequals(part, name); };
+    if (follows_time && std::ranges::any_of(std::array{"AM", "PM", "A", "P", "M"}, equals_part)) continue;
     const bool is_number = part.find_first_not_of(digits) == std::string_view::npos;
     if (is_number ? part.empty() || (part.size() > 2 && part.size() != 4) : !shape.word.empty()) return {};
     const char letter = !is_number ? 'm' : part.size() == 4 ? 'y' : 'd';
@@ -111,7 +113,12 @@ bool is_localized_date(std::string_view text) {
     return !shape.has_unlikely_year && std::ranges::count(orders, shape.parts) != 0 && is_month_name(shape.word);
   }
   if (form == "y-d-d") return text.size() != std::string_view("2027-01-31").size();
-  if (form == "d-d-d") return text.size() == std::string_view("31-01-27").size() && is_padded_month(text.substr(3, 2));
+  if (form == "d-d-d") {
+    if (text.size() != std::string_view("31-01-27").size()) return false;
+    const std::string_view middle_number = text.substr(3, 2);
+    return is_padded_month(middle_number) ||
+           (is_padded_month(text.substr(0, 2)) && middle_number >= "01" && middle_number <= "31");
+  }
   if (std::ranges::any_of(std::array{"d.d.y", "d.d.d", "d/d/y", "d/d/d", "d-d-y", "y/d/d", "y.d.d", "y-d-d "},
                           starts_form))
     return true;

@@ -25,6 +25,13 @@ enum ResultColumn : uint8_t {
   message_id_column
 };
 
+CsvFormat make_results_format() {
+  return {.required = {"id", "sender", "attempt", "outcome"},
+          .optional = {"recipient", "amount", "reference", "message_id"},
+          .ignores_all_other_columns = true,
+          .controlled_key_index = 0};
+}
+
 std::string format_results(const RowChunk& rows, const PayoutFile& file) {
   const PayoutFileOptions& options = file.options;
   const std::string sender = format_address(options.sender);
@@ -122,13 +129,22 @@ Status write_payout_results(const std::filesystem::path& path, const PayoutFile&
   });
 }
 
+bool is_payout_results_file(const std::filesystem::path& path) {
+  if (!is_replaceable_file(path)) return false;
+  CsvFormat format = make_results_format();
+  // Stops at the first row.
+  format.row_count_max = 0;
+  bool has_header = false;
+  RowErrors errors(path, /*stored_count_max=*/1);
+  std::ignore = read_csv_file(format, errors, {},
+                              [&](const CsvRecord& record) { has_header |= record.kind == CsvRecordKind::header; });
+  return has_header;
+}
+
 Result<EarlierResults> read_payout_results(const std::filesystem::path& path, const PayoutFile& file) {
   EarlierResults results{.rows = std::vector<RecordedResult>(file.index.get_row_count())};
   if (!is_replaceable_file(path) || !std::filesystem::exists(path) || std::filesystem::is_empty(path)) return results;
-  const CsvFormat format{.required = {"id", "sender", "attempt", "outcome"},
-                         .optional = {"recipient", "amount", "reference", "message_id"},
-                         .ignores_all_other_columns = true,
-                         .controlled_key_index = 0};
+  const CsvFormat format = make_results_format();
   RowErrors errors(path, /*stored_count_max=*/1);
   const Status status = read_csv_file(format, errors, [&](const CsvRow& row) {
                           return add_result(row, file, results);

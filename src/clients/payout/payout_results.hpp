@@ -68,4 +68,7 @@ Result<EarlierResults> read_payout_results(const std::filesystem::path& path, co
 /// Returns true if `results` have an id, an attempt or an outcome that writing the results of `file` would lose.
 bool has_later_results(const EarlierResults& results, const PayoutFile& file);
 
+/// Returns true if `path` is a regular file with the header that read_payout_results() requires.
+bool is_payout_results_file(const std::filesystem::path& path);
+
 }  // namespace proofledger

@@ -24,6 +24,19 @@ void append_fields(std::string& output, const CsvRecord& record) {
   output += '\n';
 }
 
+/// A payout refuses a number whose digits and the currency's decimals exceed a spreadsheet's precision. The copy has
+/// only texts and no currency is known, so a number needs one spare digit, and room for three decimals.
+Status check_amount_precision(std::string_view field) {
+  constexpr size_t decimal_count_min = 3;
+  if (!field.starts_with(numeric_cell_marker)) return {};
+  const std::string_view number = field.substr(1, field.find(' ') - 1);
+  const size_t integer_digit_count = std::min(number.find('.'), number.size());
+  const size_t digit_count = number.size() - std::ranges::count(number, '.');
+  if (std::max(digit_count + 1, integer_digit_count + decimal_count_min) <= spreadsheet_digit_count) return {};
+  return make_error("xlsx_invalid", "the spreadsheet may have rounded the amount {} to {} digits; enter it as text",
+                    quote_field(number), spreadsheet_digit_count);
+}
+
 Status check_prefix(const std::string& prefix) {
   if (const Status status = check_row_key(prefix + std::to_string(payout_row_count_max)); !status)
     return make_error("usage_invalid", "--prefix: {}", status.error().message);
@@ -66,11 +79,11 @@ Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutP
     append_fields(output, record);
   };
   std::string first_date_key;
-  const auto insert_id = [&](const CsvRow&) {
+  const auto insert_id = [&](const CsvRow& row) {
     const std::string key = prefix + std::to_string(++row_count);
     if (first_date_key.empty() && is_localized_date(key)) first_date_key = key;
     output.insert(record_offset, key);
-    return Status();
+    return check_amount_precision(row.fields[1]);
   };
   RowErrors errors(path, RowErrors::listed_count_max);
   PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(format, errors, insert_id, copy_record));

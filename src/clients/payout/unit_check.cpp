@@ -132,8 +132,15 @@ std::optional<std::string> UnitCheck::find_other_unit(std::string_view text, boo
   // "amount_eur" and "eur_amount". Elsewhere, a code in lower case is more often a word, such as "top" or "all".
   for (size_t index = 0; is_column_name && index < words.size(); ++index) {
     const std::string code = boost::to_upper_copy(words[index].text, std::locale::classic());
-    if (codes_.contains(code) && (index + 1 == words.size() || words[index + 1].is_any_of({"amount"})))
+    const bool follows_amount = index != 0 && words[index - 1].is_any_of({"amount"});
+    if (codes_.contains(code) &&
+        (follows_amount || index + 1 == words.size() || words[index + 1].is_any_of({"amount"})))
       words[index].text = code;
+  }
+  // "in 1 000 USD".
+  for (size_t index = 2; index < words.size(); ++index) {
+    if (words[index - 2].is_any_of({"in", "unit"}) && words[index - 1].text == "1" && words[index].text == "000")
+      return "1 000";
   }
   const bool describes_amounts =
       std::ranges::any_of(words, [](const Word& word) { return word.is_any_of({"amount"}); });

@@ -52,7 +52,7 @@ Result<CommandOutput> open_rows(const BulkOpeningOptions& options, const Payer& 
 }
 
 Result<CommandOutput> run_bulk_opening(const BulkOpeningOptions& options) {
-  const Result<PayoutProfile> profile = options.format.load_profile();
+  const Result<PayoutProfile> profile = options.format.load_profile({options.file});
   PROOFLEDGER_RETURN_IF_ERROR(profile);
   std::optional<KeySeed> key_seed;
   if (!options.is_dry_run && options.results_file.empty())

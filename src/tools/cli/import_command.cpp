@@ -68,7 +68,9 @@ Result<ImportSources> read_sources(const ImportOptions& options, const WalletSes
     for (const auto& [path, numbers] : arguments->numbers_by_file) input_files.push_back(path);
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.unmatched_file, input_files));
   }
-  const Result<PayoutProfile> profile = options.payout_format.load_profile();
+  std::vector<std::filesystem::path> payout_files;
+  for (const auto& [path, numbers] : arguments->numbers_by_file) payout_files.push_back(path);
+  const Result<PayoutProfile> profile = options.payout_format.load_profile(payout_files);
   PROOFLEDGER_RETURN_IF_ERROR(profile);
   const Hash& chain_id = session.client->get_chain().chain_id;
   Result<KeyList> keys = read_key_files(options.key_files, chain_id, session.wallet.get_id());

@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/invalid_rows.hpp"
+#include "cli/output_path.hpp"
 #include "cli/payout_approvals.hpp"
 #include "cli/payout_input_options.hpp"
 #include "cli/progress_bar.hpp"
@@ -49,6 +50,9 @@ Status check_required_options(const CLI::App& command, const std::filesystem::pa
     names = {"--from", "--results"};
   } else if (!is_approval && command.count("--status-report") != 0) {
     return make_error(usage_error_code, "--status-report answers a pain.001, but {} is no XML file", file.string());
+  } else if (!is_approval && command.count("--ignore-execution-date") != 0) {
+    return make_error(usage_error_code, "--ignore-execution-date applies only to a pain.001, but {} is no XML file",
+                      file.string());
   }
   if (is_approval || command.count("--dry-run") != 0) names.pop_back();
   std::erase_if(names, [&](const std::string& name) { return command.count(name) != 0; });
@@ -237,12 +241,12 @@ Status run_payout(const PayoutCommandOptions& options, const WalletSession& sess
 }
 
 Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
-  const Result<PayoutProfile> profile = options.input.load_profile();
+  const Result<PayoutProfile> profile = options.input.load_profile({options.input.file});
   PROOFLEDGER_RETURN_IF_ERROR(profile);
   const PayoutOptions& payout = options.payout;
   if ((!options.is_dry_run && !options.approval.output_file) || !payout.results_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(
-        check_output_file(payout.results_file, {options.input.file, options.input.profile_file}));
+        check_output_path(payout.results_file, {options.input.file, options.input.profile_file}));
   if (const std::filesystem::path& report_file = options.status_report_file; !report_file.empty()) {
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(report_file, {options.input.file, options.input.profile_file}));
     namespace fs = std::filesystem;
@@ -289,8 +293,10 @@ Result<CommandOutput> run_add_ids_command(const AddIdsOptions& options) {
   if (std::filesystem::exists(options.output_file))
     return make_error("file_exists", "{} exists, and its ids may be paid; edit that copy",
                       options.output_file.string());
-  const Result<std::string> copy = options.input.load_profile().and_then(
-      [&](const PayoutProfile& profile) { return add_row_ids(options.input.file, profile, options.prefix); });
+  const Result<std::string> copy =
+      options.input.load_profile({options.input.file}).and_then([&](const PayoutProfile& profile) {
+        return add_row_ids(options.input.file, profile, options.prefix);
+      });
   PROOFLEDGER_RETURN_IF_ERROR(copy);
   if (options.output_file.empty()) return CommandOutput{.json = {{"text", *copy}}, .text = *copy};
   PROOFLEDGER_RETURN_IF_ERROR(create_private_file(options.output_file, *copy));

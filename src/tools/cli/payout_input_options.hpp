@@ -12,9 +12,9 @@ struct ProfileOptions {
   std::filesystem::path profile_file;
   PayoutProfile profile;
 
-  Result<PayoutProfile> load_profile() const {
-    return profile_file.empty() ? profile : load_payout_profile(profile_file, profile);
-  }
+  /// Refuses an option of the command line that applies to the format of none of `input_files`. Those of
+  /// `profile_file` are exempt, since one profile serves several formats.
+  Result<PayoutProfile> load_profile(const std::vector<std::filesystem::path>& input_files) const;
 };
 
 /// Adds --column, --encoding, --sheet and --profile.

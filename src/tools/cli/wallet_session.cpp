@@ -1,11 +1,13 @@
 #include "cli/wallet_session.hpp"
 
 #include "cli/integer_option.hpp"
+#include "cli/output_path.hpp"
 #include "cli/result_file.hpp"
 #include "client/development_keys.hpp"
 #include "files/key_file.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
+#include "payout/payout_results.hpp"
 
 namespace proofledger {
 namespace {
@@ -120,12 +122,10 @@ Status check_opening_role(AccountId account_id, const Account& account, const Re
 }
 
 Status check_output_file(const std::filesystem::path& path, const std::vector<std::filesystem::path>& input_files) {
-  std::error_code ignored_error;
-  const bool is_input = std::ranges::any_of(input_files, [&](const std::filesystem::path& input_file) {
-    return std::filesystem::equivalent(path, input_file, ignored_error);
-  });
-  if (is_input) return make_error(usage_error_code, "the output {} would overwrite an input", path.string());
-  return check_result_file(path);
+  PROOFLEDGER_RETURN_IF_ERROR(check_output_path(path, input_files));
+  if (!is_payout_results_file(path)) return {};
+  return make_error("file_exists", "{} has the results of a payout, which its next run needs; name another file",
+                    path.string());
 }
 
 Status check_new_draft_file(const std::filesystem::path& path) {
