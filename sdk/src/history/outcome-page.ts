@@ -65,7 +65,7 @@ export async function queryOutcomePage(
     },
     response: outcomePage,
   };
-  const response = await producer.sendRequest(request).catch(async (error: unknown) => {
+  const response = await session.tracker.awaitResponse(producer.sendRequest(request)).catch(async (error: unknown) => {
     if (!hasErrorCode(error, "parameter_invalid", "chain_mismatch")) throw error;
     // Only a fresh head shows whether the position is lost. If it is not, the next request has that head's generation.
     await session.tracker.fetchHead(scope);

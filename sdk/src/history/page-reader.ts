@@ -156,7 +156,7 @@ export class PageReader {
     const scope = this.createScope();
     const lastHeight = Math.min(heightMax, firstHeight + headerCountMax - 1);
     return pool.runQuery(scope, async (producer) => {
-      const finality = await tracker.fetchHeaders(producer, firstHeight, lastHeight);
+      const finality = await tracker.awaitResponse(tracker.fetchHeaders(producer, firstHeight, lastHeight));
       return tracker.acceptHeaders(producer, finality, lastHeight - firstHeight + 1);
     });
   }

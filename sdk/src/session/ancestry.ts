@@ -2,7 +2,7 @@ import { ByzantineError, LedgerError, toError } from "../errors.js";
 import { type FinalityProof, hashHeader, type Header } from "../format/chain.js";
 import { defineResponse } from "../format/codec.js";
 import { Batcher } from "../transport/batcher.js";
-import { Deadline } from "../transport/deadline.js";
+import { type BatchProgress, Deadline } from "../transport/deadline.js";
 import { PageLimit } from "../transport/page-limit.js";
 import { hedgeDelayMs, type ProducerPool } from "../transport/producer-pool.js";
 import { type Producer, RefusalError } from "../transport/producer.js";
@@ -115,9 +115,11 @@ export class Ancestry {
   async #queryHashes(heights: number[]): Promise<(string | Error)[]> {
     const results = new Map<number, string | Error>();
     const ranges = groupHeights(heights).values();
+    // The ranges share the token's quota, so each waits while another advances.
+    const progress = { lastOutcomeTimeMs: 0 };
     const queryRanges = async () => {
       for (const range of ranges) {
-        const run = await this.#queryRange(range).catch(toError);
+        const run = await this.#queryRange(range, progress).catch(toError);
         for (let height = range.firstHeight; height <= range.lastHeight; height++)
           results.set(height, run instanceof Error ? run : (run.hashes[height - run.firstHeight] as string));
       }
@@ -127,8 +129,7 @@ export class Ancestry {
   }
 
   /** It has its own deadline, so that a block which nobody confirms keeps no call from the next producer. */
-  async #queryRange(range: HeightRange): Promise<HeaderRun> {
-    const progress = { lastOutcomeTimeMs: 0 };
+  async #queryRange(range: HeightRange, progress: BatchProgress): Promise<HeaderRun> {
     let linkedHeightMax = 0;
     const recordProgress = (height: number) => {
       if (height > linkedHeightMax) [linkedHeightMax, progress.lastOutcomeTimeMs] = [height, performance.now()];

@@ -156,7 +156,7 @@ export class ChainTracker {
     const isCurrent = await this.#getAncestry()
       .hasBlock(block)
       .catch((thrown: unknown) => {
-        if (thrown instanceof LostProofError && thrown.url === producer.url) throw thrown;
+        if (thrown instanceof LostProofError && thrown.url === producer.url) return false;
         const error = toError(thrown);
         const message = `block ${block.height} of ${producer.url} is unconfirmed: ${error.message}`;
         // A producer reads each proof from its headers.
@@ -164,7 +164,26 @@ export class ChainTracker {
         if (isPermanent(error) || hasErrorCode(thrown, "client_closed")) throw error;
         throw new VerificationError("proof_invalid", message);
       });
-    if (!isCurrent) throw new LostProofError(producer, block.height);
+    if (!isCurrent) await this.#rejectAnswer(new LostProofError(producer, block.height));
+  }
+
+  /** Returns the result of `request`, which names no height above the head. A producer that lacks it may have been restored. */
+  awaitResponse<Value>(request: Promise<Value>): Promise<Value> {
+    return request.catch((error: unknown) => {
+      if (hasErrorCode(error, "not_found")) return this.#rejectAnswer(error);
+      throw error;
+    });
+  }
+
+  /** Throws `chain_mismatch` instead of `error` if a restore has lost the head that the answer contradicts. */
+  async #rejectAnswer(error: Error): Promise<never> {
+    await this.#checkHeadSurvival();
+    throw error;
+  }
+
+  /** Throws `chain_mismatch` if a fresh head shows that the head is lost. */
+  async #checkHeadSurvival(): Promise<void> {
+    await ignoreErrorCodes(this.#renewHead(), "proof_invalid");
   }
 
   /** The same for the first `headerCount` headers, which it returns. */
@@ -178,8 +197,10 @@ export class ChainTracker {
 
   /** The same for the proof of a state, which must not be below `heightMin` either. */
   async acceptState(producer: Producer, finality: FinalityProof, heightMin: number): Promise<void> {
+    const block = new FinalBlock(finality);
+    if (block.height < heightMin) await this.#checkHeadSurvival();
     await this.acceptBlock(producer, finality);
-    checkHeight(producer, new FinalBlock(finality), heightMin);
+    checkHeight(producer, block, heightMin);
   }
 
   /**
@@ -197,7 +218,7 @@ export class ChainTracker {
   async acceptReceipts(producer: Producer, outcomes: FinalOutcome[]): Promise<void> {
     if (outcomes.some(({ height }) => height > this.getHead().block.height)) await this.#renewHead();
     const lostOutcome = outcomes.find((outcome) => this.hasLostGeneration(outcome));
-    if (lostOutcome !== undefined) throw new LostProofError(producer, lostOutcome.height);
+    if (lostOutcome !== undefined) await this.#rejectAnswer(new LostProofError(producer, lostOutcome.height));
     const proofs = new Set(outcomes.map(({ receipt }) => receipt.proof.finality));
     await Promise.all([...proofs].map((finality) => this.acceptBlock(producer, finality)));
   }

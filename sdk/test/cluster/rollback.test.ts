@@ -4,12 +4,18 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { FinalOutcome, Wallet } from "../../src/index.js";
+import type { Client, FinalOutcome, Wallet } from "../../src/index.js";
 import type { BatchResponse } from "../../src/transport/responses.js";
 import { Cluster, testTimeoutMs, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { createProblem, type MockRequest, startFaultyUrls, startMockProducer } from "../support/mock-producer.js";
-import { assertPaidTotal, createTransferOperation, getResultCode, readStream } from "../support/wallets.js";
+import {
+  assertPaidTotal,
+  createTransferOperation,
+  getErrorCode,
+  getResultCode,
+  readStream,
+} from "../support/wallets.js";
 
 const createRequest = (idempotencyKey: string) => ({ idempotencyKey, recipient: 1, minorUnits: 1n });
 
@@ -29,6 +35,7 @@ void describe("after a rollback of every disk, which no generation declares", ()
   let laterViewPayment: FinalOutcome;
   /** Its only URL never refuses a `known_block`. */
   let unwarnedWallet: Wallet;
+  const resumeFunctions: (() => Promise<string>)[] = [];
 
   const imageDirectory = join(cluster.rootDirectory, "image");
 
@@ -59,6 +66,30 @@ void describe("after a rollback of every disk, which no generation declares", ()
     cluster.removeStartIdCopies();
   }
 
+  /** Starts `read`, and refuses its requests for `pathPrefix` until the returned function is called. */
+  async function startSuspendedRead(pathPrefix: string, read: (client: Client) => Promise<unknown>) {
+    let state: "starting" | "suspended" | "resumed" | "answered" = "starting";
+    const url = await startMockProducer({ after: (cleanup) => cleanups.push(cleanup) }, async ({ path, forward }) => {
+      if (!path.startsWith(pathPrefix)) {
+        if (path.startsWith("/v1/registry") && state === "answered") state = "resumed";
+        return forward(cluster.listUrls()[0]);
+      }
+      // Without a new head, the client would repeat the request until its timeout.
+      if (state === "answered") return { status: 403, code: "forbidden", detail: "repeated", retryable: false };
+      if (state === "starting") state = "suspended";
+      if (state === "suspended") return createProblem("not_ready");
+      const response = await forward<{ code?: string; account_proof?: object }>(cluster.listUrls()[0]);
+      if (response.account_proof !== undefined || response.code === "not_found") state = "answered";
+      return response;
+    });
+    const code = read(cluster.createClient({ urls: [url] })).then(() => "ok", getErrorCode);
+    await waitUntil(() => state === "suspended");
+    return () => {
+      state = "resumed";
+      return code;
+    };
+  }
+
   before(async () => {
     await cluster.start();
     await modifyStoppedCluster(saveImages);
@@ -83,6 +114,12 @@ void describe("after a rollback of every disk, which no generation declares", ()
     for (let count = 0; count < 4; count++) await modifyStoppedCluster(() => undefined);
     laterViewWallet = await cluster.createWallet(15, cluster.createClient({ timeoutMs: 60_000 }));
     laterViewPayment = await laterViewWallet.pay(createRequest("lost"));
+    const fromHeight = laterViewPayment.height;
+    resumeFunctions.push(
+      await startSuspendedRead("/v1/accounts", (client) => client.getAccount(12)),
+      await startSuspendedRead("/v1/headers", (client) => readStream(client, { fromHeight })),
+      await startSuspendedRead("/v1/outcomes", (client) => readStream(client, { fromHeight, verify: false })),
+    );
     await modifyStoppedCluster(restoreImages);
   });
   after(async () => {
@@ -97,6 +134,11 @@ void describe("after a rollback of every disk, which no generation declares", ()
     await waitUntil(() => reports.length === 1);
     const newWallet = await cluster.createWallet(10);
     await assertPaidTotal(newWallet, 0n);
+  });
+
+  test("a read that began before the rollback stops at an answer below its head", async () => {
+    const codes = await Promise.all(resumeFunctions.map((resumeRead) => resumeRead()));
+    assert.deepEqual(codes, ["chain_mismatch", "chain_mismatch", "chain_mismatch"]);
   });
 
   test("a wallet stops at the receipt of a producer that ignores its known block", async () => {
