@@ -68,4 +68,27 @@ class ObjectCopyTest(ObjectStoreTestCase):
         self.replace_setting(name, "object_stores_file", "# object_stores_file")
         self.cluster.restart_node(name)
         self.assert_payment_is_served(name)
-        self.assertFalse((self.get_data_directory(name) / "offloaded-height").exists())
+        wait_until("the offloaded height is removed",
+                   lambda: not (self.get_data_directory(name) / "offloaded-height").exists())
+
+    def test_start_without_the_stores_file_is_reversible(self):
+        self.start_servers(1)
+        write_stores_file(self.stores_file, self.servers)
+        self.create_cluster(NAMES, set=[setting for setting in OFFLOADING_SETTINGS if "local_block" not in setting])
+        self.cluster.start()
+        self.payment = self.assert_payment_applies(self.cluster, idempotency_key="old")
+        self.fill_first_segment(NAMES)
+        self.wait_until_shipped(1025, field="snapshot_height")
+        self.wait_until_shipped(self.get_number(NAMES[0], "finalized_height"))
+        self.cluster.stop()
+        self.assertGreaterEqual(self.download_backup(skip_old_blocks=True)["offloaded_height"], 1024)
+        for name in NAMES:
+            self.replace_setting(name, "object_stores_file", "# object_stores_file")
+        self.restore_holders()
+        self.recover_cluster()
+        wait_until("the blocks are reported", lambda: "blocks_unavailable" in self.fetch_findings())
+
+        self.restart_holders("# object_stores_file", "object_stores_file")
+        wait_until("a holder has fetched the blocks back", lambda: any(map(self.has_first_segment, NAMES)))
+        wait_until("every block has three copies", lambda: not self.fetch_findings())
+        self.assert_payment_is_served(NAMES[0])

@@ -50,6 +50,23 @@ class ObjectTransferTest(ObjectStoreTestCase):
         self.proxy.intercept_request = delay_response
         self.assertGreaterEqual(self.download_backup()["last_block_height"], self.height)
 
+    def test_refused_snapshot_is_reported_and_does_not_prevent_a_download(self):
+        self.replace_setting(NAME, "[ingress]", "[producer]\nsnapshot_interval_transactions = 1\n[ingress]")
+        self.cluster.restart_node(NAME)
+        height = self.assert_payment_applies(self.cluster)["height"]
+        self.wait_until_shipped(height, field="snapshot_height")
+        self.wait_until_shipped(height)
+        refusal = 403, b"<Error><Code>InvalidObjectState</Code></Error>"
+        self.proxy.intercept_request = lambda request: (
+            refusal if request.command == "GET" and "/snapshots/parts/" in request.path else None)
+        backup = self.download_backup()
+        self.assertEqual((backup["complete"], backup["snapshot_height"]), (True, 0))
+        self.assertGreaterEqual(backup["last_block_height"], height)
+        self.assertIn("store0", wait_until("the store is reported",
+                                           lambda: self.fetch_findings().get("shipping_behind")))
+        self.proxy.intercept_request = lambda request: None
+        wait_until("the finding is gone", lambda: not self.fetch_findings())
+
     def test_holder_copes_without_ranges_reports_a_foreign_head_and_cancels_requests(self):
         range_event = threading.Event()
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing removed the file, and the inventory of a backup trusted it.
 
-**Fix.** A holder without stores removes the file at its start. `complete` describes the backup alone, so offloaded blocks count as missing. `backup`, `restore --verify-only`
+**Fix.** A holder without stores removes the file [once it has the blocks](offloaded-height-removed-too-early.md). `complete` describes the backup alone, so offloaded blocks count as missing. `backup`, `restore --verify-only`
 and `download` exit with 1 unless the result is `complete`; the gap that `--skip-old-blocks` asks for is the exception.
 
 **Tests.** `BackupInventoryTest.OffloadedHeightHidesNoMissingBlock`, `ObjectCopyTest`. The cluster tests' harness checks the exit code of every backup against `complete`.

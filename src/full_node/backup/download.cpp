@@ -203,7 +203,7 @@ class Download {
         options_.on_warning(fmt::format("skipping a snapshot of height {}: {}", name.height, status.error().message));
         fs::remove_all(snapshot_directory);
       }
-      // The snapshot may be intact, so a repetition can get it.
+      // The snapshot may be intact, so a repetition can get it. It would not get a refused one.
       PROOFLEDGER_RETURN_IF_ERROR(store_status);
     }
     return 0;

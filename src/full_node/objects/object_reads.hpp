@@ -24,7 +24,7 @@ std::invoke_result_t<Verify, ByteSpan> read_verified_object(ObjectStore& store, 
 }
 
 /// Returns the first copy that `verify` accepts, from the reachable stores first. The error lists the cause in each
-/// store, and has the code "object_damaged" unless one of them has failed.
+/// store, and has the code "object_damaged" unless one of them has failed or, failing that, refused.
 template <typename Verify>
 std::invoke_result_t<Verify, ByteSpan> read_any_copy(ObjectStores stores, const std::string& key,
                                                      const Verify& verify) {
@@ -33,7 +33,7 @@ std::invoke_result_t<Verify, ByteSpan> read_any_copy(ObjectStores stores, const 
   for (const auto& store : stores) {
     auto value = read_verified_object(*store, key, verify);
     if (value) return value;
-    if (!is_object_damage(value.error())) error.code = value.error().code;
+    if (!is_object_damage(value.error()) && error.code != "object_store_failed") error.code = value.error().code;
     error.message += (error.message.empty() ? "" : "; ") + value.error().message;
   }
   return tl::unexpected(error);

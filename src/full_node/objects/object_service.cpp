@@ -90,7 +90,8 @@ void ObjectService::ship_blocks(Destination& destination) {
         if (height) {
           destination.shipped_height = *height;
           const bool is_current = *height >= state.height;
-          if (is_current && !destination.is_damaged) destination.current_time = start_time;
+          if (is_current && !destination.is_damaged && !destination.is_snapshot_unreadable)
+            destination.current_time = start_time;
           delay = is_current ? std::max<Duration>(0s, start_time + step_interval - scheduler_.get_time()) : 0s;
         }
         scheduler_.schedule(delay, [this, &destination] { ship_blocks(destination); });
@@ -103,8 +104,10 @@ void ObjectService::ship_snapshot(Destination& destination) {
   };
   const Height height = dependencies_.get_final_state().snapshot_height;
   if (destination.is_failing) return continue_after(step_interval);
+  if (destination.snapshot_height != 0 && scheduler_.get_time() >= destination.next_snapshot_check_time)
+    return verify_snapshot(destination);
   if (height <= destination.snapshot_height || scheduler_.get_time() < destination.next_snapshot_time)
-    return destination.snapshot_height == 0 ? continue_after(step_interval) : verify_snapshot(destination);
+    return continue_after(step_interval);
   run_job(
       destination.queue, [&destination, height] { return destination.snapshot_shipper.ship_next_parts(height); },
       [this, &destination, continue_after](const Result<std::optional<Height>>& shipped_height) {
@@ -128,7 +131,9 @@ void ObjectService::verify_snapshot(Destination& destination) {
           destination.snapshot_height = 0;
           destination.next_snapshot_time = TimePoint::min();
         }
-        scheduler_.schedule(step_interval, [this, &destination] { ship_snapshot(destination); });
+        destination.is_snapshot_unreadable = !status && !is_object_damage(status.error());
+        destination.next_snapshot_check_time = scheduler_.get_time() + step_interval;
+        ship_snapshot(destination);
       });
 }
 

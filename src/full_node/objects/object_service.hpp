@@ -63,6 +63,7 @@ class ObjectService {
     Height shipped_height = 0;
     Height snapshot_height = 0;
     TimePoint next_snapshot_time = TimePoint::min();
+    TimePoint next_snapshot_check_time = TimePoint::min();
     /// The store has every block that was final here at this time, and no damage was known.
     TimePoint current_time;
     /// The last time at which it counted as a copy of the offloaded blocks.
@@ -70,6 +71,8 @@ class ObjectService {
     bool is_failing = false;
     /// The last step of the scrubber has failed, or found damage.
     bool is_damaged = false;
+    /// The store has not delivered the last checked objects of the shipped snapshot. It still counts for blocks.
+    bool is_snapshot_unreadable = false;
     StoreScrubber::Report scrub_report;
     /// Those in which a reader has found damage, in some store.
     std::set<Height> suspect_heights;

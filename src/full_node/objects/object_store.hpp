@@ -30,7 +30,8 @@ class ObjectStore {
 
   virtual Result<bool> has_object(const std::string& key) = 0;
   /// Returns the unverified content, or exactly the non-empty `range` of it. Fails with "not_found" if the object is
-  /// missing, and with "object_damaged" if it is too short or too long.
+  /// missing, with "object_damaged" if it is too short or too long, and with "object_refused" if the store forbids the
+  /// read, which no repetition changes.
   virtual Result<Bytes> read_object(const std::string& key, std::optional<ByteRange> range) = 0;
   /// Creates or replaces the object, atomically and durably.
   virtual Status write_object(const std::string& key, ByteSpan content) = 0;

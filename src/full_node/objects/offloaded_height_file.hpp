@@ -22,7 +22,7 @@ inline void write_offloaded_height(FileSystem& file_system, const std::filesyste
                    height);
 }
 
-/// A holder without object stores must forget the height, which would otherwise apply to any later store. Blocking.
+/// Blocking.
 inline void remove_offloaded_height(FileSystem& file_system, const std::filesystem::path& data_directory) {
   if (!file_system.exists(data_directory / offloaded_height_file_name)) return;
   file_system.remove_file(data_directory / offloaded_height_file_name);

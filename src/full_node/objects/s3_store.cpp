@@ -158,7 +158,10 @@ class S3Store final : public ObjectStore {
       return make_error("object_damaged", "{} in store {} has the wrong size", key, config_.name);
     if (response.has_status(404) && parse_s3_error_code(response.body) != "NoSuchBucket")
       return make_error("not_found", "store {} lacks {}", config_.name, key);
-    return make_failure("read", key, response);
+    tl::unexpected<Error> failure = make_failure("read", key, response);
+    // S3 answers so for an archived object too.
+    if (response.has_status(403)) return make_error("object_refused", "{}", failure.value().message);
+    return failure;
   }
 
   Status write_object(const std::string& key, ByteSpan content) override {

@@ -55,6 +55,7 @@ Status SnapshotShipper::verify_next_parts() {
   Status status = read_verified_object(store_, keys_.get_snapshot_key(shipped_name_), decode_object<SnapshotParts>)
                       .and_then(std::bind_front(&SnapshotShipper::verify_parts, this));
   has_found_damage_ |= !status && is_object_damage(status.error());
+  if (status || is_object_damage(status.error())) ++verification_count_;
   return status;
 }
 
@@ -63,7 +64,7 @@ Status SnapshotShipper::verify_parts(const SnapshotParts& parts) {
   for (const PageFileParts& file : parts.page_files) std::ranges::copy(file.part_hashes, std::back_inserter(hashes));
   if (hashes.empty())
     return make_error("object_damaged", "the snapshot of height {} has no part", shipped_name_.height);
-  const uint64_t count = verification_count_++;
+  const uint64_t count = verification_count_;
   const auto look_up_part = [&](size_t index) -> Status {
     const std::string key = keys_.get_part_key(hashes[((count * looked_up_part_count) + index) % hashes.size()]);
     const Result<bool> has_part = store_.has_object(key);

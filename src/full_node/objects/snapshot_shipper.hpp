@@ -18,7 +18,7 @@ class SnapshotShipper {
   /// `height`. Returns the height of the snapshot once the store has all of it. A failure abandons it.
   Result<std::optional<Height>> ship_next_parts(Height height);
   /// Checks the list and the next parts of the last shipped snapshot. After damage, ship_next_parts() replaces what it
-  /// has found, even for the same height.
+  /// has found, even for the same height. After a failure of the store, the next call repeats the same requests.
   Status verify_next_parts();
   uint64_t get_uploaded_size() const { return uploaded_size_; }
 

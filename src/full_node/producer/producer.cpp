@@ -1,6 +1,5 @@
 #include "producer/producer.hpp"
 
-#include "objects/offloaded_height_file.hpp"
 #include "objects/offloading_block_store.hpp"
 #include "producer/finality_evidence.hpp"
 #include "producer/producer_node.hpp"
@@ -114,9 +113,7 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
   PROOFLEDGER_RETURN_IF_ERROR(attach_finality_evidence(runtime.file_system, options.data_directory, chain.chain_id,
                                                        **block_store, outcome_index, **header_store));
-  if (options.object_stores.empty()) {
-    remove_offloaded_height(runtime.file_system, options.data_directory);
-  } else {
+  if (!options.object_stores.empty()) {
     block_store = OffloadingBlockStore::open(
         {std::move(*block_store), options.object_stores, runtime.file_system, options.data_directory, chain.chain_id},
         (*header_store)->get_last_header().height);

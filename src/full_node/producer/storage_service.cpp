@@ -1,6 +1,7 @@
 #include "producer/storage_service.hpp"
 
 #include "objects/object_service.hpp"
+#include "objects/offloaded_height_file.hpp"
 #include "producer/state_loader.hpp"
 
 namespace proofledger {
@@ -8,6 +9,7 @@ namespace {
 
 /// A node whose last final header is farther below the highest certified block is still fetching headers.
 constexpr Height header_lag_max = 512;
+constexpr Duration fetch_poll_interval = 20ms;
 
 }  // namespace
 
@@ -43,7 +45,12 @@ StorageService::StorageService(Dependencies dependencies)
                  .unsharded_block_count = settings_.unsharded_block_count,
                  .count_offloaded_copies = [this] { return objects_->count_offloaded_copies(); }}) {
   auto* block_store = dynamic_cast<OffloadingBlockStore*>(stores_.block_store.get());
-  if (block_store == nullptr) return;
+  if (block_store == nullptr) {
+    const Result<Height> height = read_offloaded_height(context_.runtime.file_system,
+                                                        dependencies_.options.data_directory, context_.chain->chain_id);
+    if (height.value_or(0) != 0) remove_offloaded_height_after_fetch(*height);
+    return;
+  }
   const auto get_final_state = [this]() -> ObjectService::FinalState {
     const Pipeline& pipeline = replica_.get_pipeline();
     if (!pipeline.has_state() || pipeline.is_replacing_state()) return {};
@@ -63,6 +70,16 @@ StorageService::StorageService(Dependencies dependencies)
 }
 
 StorageService::~StorageService() = default;
+
+void StorageService::remove_offloaded_height_after_fetch(Height offloaded_height) {
+  context_.runtime.scheduler.schedule(fetch_poll_interval, [this, offloaded_height] {
+    if (!has_history() || recovery_.lacks_blocks_through(offloaded_height))
+      return remove_offloaded_height_after_fetch(offloaded_height);
+    context_.runtime.scheduler.create_job_queue("offload-file", 1)
+        .submit([this] { remove_offloaded_height(context_.runtime.file_system, dependencies_.options.data_directory); },
+                [] {});
+  });
+}
 
 void StorageService::fetch_remote_reads(RemoteReadsPtr reads, Callback on_done) {
   if (settings_.unsharded_block_count == 0) return objects_->fetch_reads(reads, std::move(on_done));

@@ -37,6 +37,9 @@ class StorageService final : private RecoveryHost {
   void add_status(NodeStatus& status, bool is_ready) const;
 
  private:
+  /// For a holder without object stores. The file must outlast the fetch of the blocks up to `offloaded_height`, which
+  /// only the stores may have, and must not outlast it for long, because it would apply to any later store.
+  void remove_offloaded_height_after_fetch(Height offloaded_height);
   std::optional<Height> find_final_height() const override;
   Height get_certified_height() const override {
     return std::max(dependencies_.get_certified_height(), replica_.get_final_height());

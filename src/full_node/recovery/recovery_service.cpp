@@ -85,6 +85,10 @@ void RecoveryService::mark_missing(Height first_height, Height last_height) {
   for (Height height = first_height; height <= last_height; ++height) inventory_.mark_missing(height);
 }
 
+bool RecoveryService::lacks_blocks_through(Height height) const {
+  return boost::icl::intersects(inventory_.get_missing_heights(), HeightInterval(0, height + 1));
+}
+
 bool RecoveryService::needs_pruned_blocks(Height height) const {
   return sync_.find_local_height(height - 1) < context_.header_store.get_pruned_height();
 }

@@ -61,6 +61,8 @@ class RecoveryService {
   HistoryClaim get_history_claim() const;
   /// Makes the holder fetch those of these blocks that it lacks.
   void mark_missing(Height first_height, Height last_height);
+  /// Returns true if this holder knows that it lacks a block up to `height` which it must store.
+  bool lacks_blocks_through(Height height) const;
   const RecoveryContext& get_context() const { return context_; }
   const HolderMonitor& get_holder_monitor() const { return holder_monitor_; }
   void add_status(NodeStatus& status) const;
