@@ -9,6 +9,6 @@ that had the blocks. Queries worked. The same steps leave 0.3.0 healthy. A resto
 
 **Fix.** The holder removes the file once it has every block up to that height which it must store.
 
-**Test.** `ObjectCopyTest.test_start_without_the_stores_file_is_reversible`.
+**Test.** `ObjectCopyTest.test_start_without_the_stores_file_is_reversible`. The first fix kept a file with height 0, which the other test of that class showed.
 
 **Cost.** A holder that gets new, empty stores before its fetch has ended relies on them for the rest. It reports `shipping_behind`, and must run without the file until it is ready.

@@ -46,9 +46,12 @@ StorageService::StorageService(Dependencies dependencies)
                  .count_offloaded_copies = [this] { return objects_->count_offloaded_copies(); }}) {
   auto* block_store = dynamic_cast<OffloadingBlockStore*>(stores_.block_store.get());
   if (block_store == nullptr) {
-    const Result<Height> height = read_offloaded_height(context_.runtime.file_system,
-                                                        dependencies_.options.data_directory, context_.chain->chain_id);
-    if (height.value_or(0) != 0) remove_offloaded_height_after_fetch(*height);
+    FileSystem& file_system = context_.runtime.file_system;
+    const std::filesystem::path& directory = dependencies_.options.data_directory;
+    if (file_system.exists(directory / offloaded_height_file_name)) {
+      remove_offloaded_height_after_fetch(
+          read_offloaded_height(file_system, directory, context_.chain->chain_id).value_or(0));
+    }
     return;
   }
   const auto get_final_state = [this]() -> ObjectService::FinalState {
