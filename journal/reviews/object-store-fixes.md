@@ -17,6 +17,7 @@ One run of each:
 - Four holders of 0.3.0 with an offloaded segment, upgraded one by one. Each of the four steps paid, served the old receipt everywhere, and had no finding.
 - Three stores replaced by one empty store, with 8.5% of the disk free: `copies_low`, and no fetch. With space again, three holders fetched the segment from the fourth,
   and all four backups and the new store were `complete`.
+- Two of three stores down: `copies_low` and no fetch for 1,799 s, with ready holders. Within 15 s more, all four had fetched the segment back.
 
 Not tried: a slow upload, pruning archives, token registries, and a store's outage in a mixed cluster, whose holders of 0.3.0 still count wrongly.
 
@@ -43,3 +44,5 @@ Not tried: a slow upload, pruning archives, token registries, and a store's outa
 | `replace_setting`, `ThrottlingProxy` | No assertion changed |
 
 This tester changed one assertion, which nobody else has reviewed: `ObjectCopyTest` now waits for the removal of `offloaded-height`, which follows the fetch instead of preceding the start.
+That test and `ObjectOffloadingTest` did not run to their end with the final fixes, because shipping fell behind on the overloaded cores. The earlier run of `ObjectCopyTest` reached
+the changed assertion, whose step was then repeated by hand on its cluster.
