@@ -488,6 +488,21 @@ TEST_F(RestartWithLostHeadersTest, NewReplicaCatchesUpPastAHeaderThatNoNodeHas) 
   expect_current_replica();
 }
 
+TEST_F(RestartWithLostHeadersTest, ReplicaCatchesUpIfNoHolderHasItsLastHeader) {
+  restart_members([](ClusterMember& holder) { corrupt_headers(holder, lost_height, lost_height); });
+  SimulatedReplica replica(cluster, 0);
+  cluster.wait_until("the replica has the header before the lost one",
+                     [&] { return replica.get_header_store().get_last_header().height == lost_height - 1; });
+  cluster.run_for(1s);
+  replica.host.crash();
+  restart_members([](ClusterMember& holder) { corrupt_headers(holder, lost_height - 1, lost_height - 1); });
+  replica.start_if_stopped();
+  cluster.run_for(30s);
+  ASSERT_EQ(replica.get_number("live_source_count"), 4);
+  const bool is_serving = replica.get_status().is_serving();
+  expect_known_failure("a replica skips only if the holders confirm its last header", [&] { EXPECT_TRUE(is_serving); });
+}
+
 TEST_F(RestartWithLostHeadersTest, ReplicaFetchesTheTimestampsAndKeepsItsLinks) {
   SimulatedReplica replica(cluster, 0);
   replica.wait_until_current();
