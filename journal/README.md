@@ -16,6 +16,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [client-retries](decisions/clients/client-retries.md): When to resend or hedge a transaction
 - [confirmed-statements](decisions/clients/confirmed-statements.md): A statement needs two producers
 - [corporate-files](decisions/clients/corporate-files.md): Corporate files: xlsx and ISO 20022
+- [current-chain-by-hash](decisions/clients/current-chain-by-hash.md): Only header hashes show that a block is current
 - [cursors-after-restores](decisions/clients/cursors-after-restores.md): Cursors and completeness after a restore
 - [http-batches](decisions/clients/http-batches.md): Batches and the outcome stream over HTTP
 - [http-connections](decisions/clients/http-connections.md): Tens of thousands of HTTPS connections
@@ -27,13 +28,17 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [payout-exactly-once](decisions/clients/payout-exactly-once.md): A payout log in the wallet's own nonces
 - [payout-repeats](decisions/clients/payout-repeats.md): Telling a new payment from an edited repeat
 - [python-and-webhooks](decisions/clients/python-and-webhooks.md): One verified stream for Python and webhooks
+- [python-tasks](decisions/clients/python-tasks.md): Python's blocking calls run as native tasks
+- [randomized-bulk-signatures](decisions/clients/randomized-bulk-signatures.md): How a call recognizes its own transaction
 - [read-challenges](decisions/clients/read-challenges.md): Holders sign the client's challenge
 - [replicas](decisions/clients/replicas.md): Replicas
+- [results-as-evidence](decisions/clients/results-as-evidence.md): The results file is evidence, and is locked
 - [sdk-chain-head](decisions/clients/sdk-chain-head.md): The SDK follows one verified head
 - [sdk-complete-history](decisions/clients/sdk-complete-history.md): Streams and statements of the SDK detect omissions
 - [sdk-idempotency-store](decisions/clients/sdk-idempotency-store.md): Binding a caller's key to a nonce, and fencing other stores
 - [sdk-stateless-wallet](decisions/clients/sdk-stateless-wallet.md): The SDK's wallet keeps no state
 - [sdk-verification](decisions/clients/sdk-verification.md): The cost of verifying receipts in JavaScript
+- [shown-values](decisions/clients/shown-values.md): A file is paid only as it is shown
 - [stale-reads](decisions/clients/stale-reads.md): Stale reads
 - [token-distribution](decisions/clients/token-distribution.md): Distributing tokens, and the wallets of a registrar
 
@@ -45,6 +50,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [custody-generations](decisions/consensus/custody-generations.md): Custody certificates name the generation
 - [generations](decisions/consensus/generations.md): Generations: the interval between a lossy recovery and its declaration
 - [halt-recovery](decisions/consensus/halt-recovery.md): Resuming after a third of the voting records is lost
+- [handover-acceptance](decisions/consensus/handover-acceptance.md): Which hand-overs a node accepts
 - [locks-without-proofs](decisions/consensus/locks-without-proofs.md): Locks without proofs: validators claim them
 - [lost-addresses](decisions/consensus/lost-addresses.md): Lost addresses: retire kept wallets, and suspend openings
 - [lost-handovers](decisions/consensus/lost-handovers.md): Hand-overs of a lost chain
@@ -110,6 +116,8 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [explorer-diagnosis](decisions/operations/explorer-diagnosis.md): Stalls and statements in the explorer
 - [graceful-stop](decisions/operations/graceful-stop.md): Moving a node's duties before it exits
 - [packaging](decisions/operations/packaging.md): Debian packages, systemd units and the client library
+- [registry-descent](decisions/operations/registry-descent.md): A sealed registry proves its descent by the ids that it contains
+- [state-of-lost-blocks](decisions/operations/state-of-lost-blocks.md): Tools and a procedure carry what only lost blocks knew
 
 ## decisions/ordering
 
@@ -155,10 +163,12 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [object-storage](decisions/storage/object-storage.md): History in object storage
 - [outcome-index-ids](decisions/storage/outcome-index-ids.md): Attempts in the outcome index
 - [outcome-index](decisions/storage/outcome-index.md): Finding the block of a nonce
+- [pruning-reserve](decisions/storage/pruning-reserve.md): A pruning producer stops storing blocks before its disk is full
 - [recovery](decisions/storage/recovery.md): Snapshot sync, backfill and header repair
 - [restart-cost](decisions/storage/restart-cost.md): What a start must read before it is ready
 - [retention](decisions/storage/retention.md): Pruning, custody checks, snapshots and backups
 - [sharding](decisions/storage/sharding.md): Nine copies of old blocks instead of sixteen
+- [verified-object-stores](decisions/storage/verified-object-stores.md): Counting and checking object stores
 
 ## decisions/testing
 
@@ -171,6 +181,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [inner-loop](decisions/testing/inner-loop.md): Checking only what a change touches
 - [mutation-testing](decisions/testing/mutation-testing.md): Showing that each safety test can fail
 - [overlapping-faults](decisions/testing/overlapping-faults.md): The allowances in the checks that hid real faults
+- [pinned-failing-seeds](decisions/testing/pinned-failing-seeds.md): Expected failures start at a failing seed
 - [simulator](decisions/testing/simulator.md): Deterministic simulation, and its first findings
 - [site-emulation](decisions/testing/site-emulation.md): Distance on one machine
 - [source-layout](decisions/testing/source-layout.md): The groups of modules, the split of ingress, and renamed terms
@@ -191,6 +202,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [payday](measurements/payday.md): Payday for 50,000 apps
 - [reference-deployment](measurements/reference-deployment.md): The first runs with 4,000 validators
 - [seed-ranges](measurements/seed-ranges.md): What large ranges of random seeds found
+- [superseded-runs](measurements/superseded-runs.md): Runs with superseded code
 - [targets-of-0.3](measurements/targets-of-0.3.md): The targets of version 0.3
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where the time goes at full size
 
@@ -210,20 +222,30 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [independent-check-of-0.3](reviews/independent-check-of-0.3.md): Independent check of version 0.3
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
 - [kept-payments-and-replica-import](reviews/kept-payments-and-replica-import.md): Review of the rule for kept payments, and of the tests that changed with it
+- [limits-tokens-and-reports](reviews/limits-tokens-and-reports.md): Check of the fixes for limits, sealed registries and members' reports
 - [mutations-seeds-and-parsers](reviews/mutations-seeds-and-parsers.md): Mutations, long simulations, changed tests and parsers before version 0.3
+- [object-store-fixes](reviews/object-store-fixes.md): Review of the fixes to backups and object stores
+- [payout-file-checks](reviews/payout-file-checks.md): A test of the later checks of payout files
+- [payout-files-and-clients](reviews/payout-files-and-clients.md): A test of the fixes to payout files and clients
+- [replica-skip-expiries-and-python-exit](reviews/replica-skip-expiries-and-python-exit.md): The fixes of the replica's skip, the pacing of expiries and the Python exit
 - [reservations-halts-and-upgrades](reviews/reservations-halts-and-upgrades.md): Check of reservations, reads during a halt, object storage and upgrades
+- [restores-and-full-disks](reviews/restores-and-full-disks.md): Test of the fixes for restores and full disks
+- [restores-and-mixed-releases](reviews/restores-and-mixed-releases.md): Restores, late recoveries and mixed releases
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
 - [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
+- [tests-loosened-before-0.3](reviews/tests-loosened-before-0.3.md): Eight changes that loosened tests before version 0.3
 
 ## bugs/api
 
 - [accounts-query-delays-payments](bugs/api/accounts-query-delays-payments.md): Account queries delayed all payments
 - [atomic-batch-refused](bugs/api/atomic-batch-refused.md): A batch within the documented limits got 413
 - [batch-loses-row-results](bugs/api/batch-loses-row-results.md): An executed batch could get no row results
+- [dropped-change-blocks-reads](bugs/api/dropped-change-blocks-reads.md): A membership change on a dropped fork blocked all reads
 - [dual-stack-listener](bugs/api/dual-stack-listener.md): A dual-stack listener refused a local proxy
 - [empty-poll-charged-as-page](bugs/api/empty-poll-charged-as-page.md): An idle stream took its token's whole query quota
 - [empty-stream-page](bugs/api/empty-stream-page.md): The stream returned an empty page before its end
+- [expired-attempt-hides-paid-key](bugs/api/expired-attempt-hides-paid-key.md): An expired later attempt hid the receipt of a paid key
 - [flood-evicts-authenticated-clients](bugs/api/flood-evicts-authenticated-clients.md): Connections without a token evicted clients that had one
 - [frozen-recipient-is-visible](bugs/api/frozen-recipient-is-visible.md): A payer can learn that a recipient is frozen
 - [http-ambiguous-requests](bugs/api/http-ambiguous-requests.md): The HTTP server accepted requests with two readings
@@ -233,12 +255,16 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [long-poll-outlives-token](bugs/api/long-poll-outlives-token.md): A long poll outlived its revoked token
 - [lost-header-answered-500](bugs/api/lost-header-answered-500.md): `getBlock` answered 500 for a lost header
 - [opening-currency-blocks-stream](bugs/api/opening-currency-blocks-stream.md): One opening with a currency that is not ASCII stopped the outcome stream
+- [oversized-answer-blocks-session](bugs/api/oversized-answer-blocks-session.md): An answer above the message limit blocked its client's later reads
 - [paid-transfer-refused-as-expired](bugs/api/paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
 - [permanent-refusal-of-salting](bugs/api/permanent-refusal-of-salting.md): A permanently refused `salt_accounts` executed later
 - [quota-refuses-own-request](bugs/api/quota-refuses-own-request.md): A request exhausted its own query quota
 - [refusal-revealed-balance](bugs/api/refusal-revealed-balance.md): An overload refusal depended on another account's balance
 - [refused-key-could-execute](bugs/api/refused-key-could-execute.md): A permanently refused account key could execute
+- [registry-publication-over-slow-link](bugs/api/registry-publication-over-slow-link.md): A large sealed registry could not be published over a slow uplink
 - [request-flood-stops-finality](bugs/api/request-flood-stops-finality.md): A client without a token stopped finality
+- [restored-registry-deletes-tokens](bugs/api/restored-registry-deletes-tokens.md): The second change to a restored sealed registry deleted tokens on every node
+- [session-index-wraps](bugs/api/session-index-wraps.md): The 32-bit indexes of sessions wrapped onto live ones
 - [skipped-transfer-refused-after-receipt](bugs/api/skipped-transfer-refused-after-receipt.md): A lagging holder refused a paid transfer that a block had skipped
 - [slow-syncs-refused-reads](bugs/api/slow-syncs-refused-reads.md): With slow syncs, no read was answered while blocks finalized
 - [stale-reads-with-few-liars](bugs/api/stale-reads-with-few-liars.md): Reads were stale with under a third of the holders lying
@@ -270,11 +296,16 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [complete-backup-of-unmounted-volumes](bugs/backup/complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
 - [complete-backup-without-certificates](bugs/backup/complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete
 - [complete-backup-without-history](bugs/backup/complete-backup-without-history.md): A backup without any block was complete
+- [destroyed-keys-prevent-recovery](bugs/backup/destroyed-keys-prevent-recovery.md): Destroying retired keys made earlier backups unrestorable
 - [download-took-a-lagging-head](bugs/backup/download-took-a-lagging-head.md): A download took the head of a lagging store for the end of the chain
+- [lost-rotation-locks-wallet](bugs/backup/lost-rotation-locks-wallet.md): A restore that lost a key rotation locked the wallet for ever
 - [repaired-handover-reported-corrupt](bugs/backup/repaired-handover-reported-corrupt.md): A repaired hand-over made every later backup incomplete
 - [restore-of-unreadable-files](bugs/backup/restore-of-unreadable-files.md): `restore` reported an incomplete backup as complete
+- [restore-procedure-omitted-steps](bugs/backup/restore-procedure-omitted-steps.md): The restore procedure revived cancelled keys, and locked replicas out
 - [restore-refused-store-volumes](bugs/backup/restore-refused-store-volumes.md): `restore` refused an empty store on its own volume
+- [restore-revives-authority](bugs/backup/restore-revives-authority.md): A restore revived frozen wallets and revoked keys before anybody could repeat the changes
 - [restore-staging-ended-start](bugs/backup/restore-staging-ended-start.md): A node did not start after an interrupted restore into volumes
+- [retired-keys-behind-a-link](bugs/backup/retired-keys-behind-a-link.md): A rotation through a symbolic link omitted the earlier retired keys
 - [sharded-backup-lacked-replayed-blocks](bugs/backup/sharded-backup-lacked-replayed-blocks.md): A sharding producer's backup lacked the blocks above its snapshot
 - [truncated-headers-backup-complete](bugs/backup/truncated-headers-backup-complete.md): A backup with a truncated header file was complete
 
@@ -299,31 +330,58 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [draft-repeats-direct-redemption](bugs/commands/draft-repeats-direct-redemption.md): A draft repeats the same issuer's direct redemption
 - [drafts-share-a-nonce](bugs/commands/drafts-share-a-nonce.md): Two drafts with one nonce both reported `applied`
 - [empty-option-value-pays](bugs/commands/empty-option-value-pays.md): An empty option value paid
+- [empty-output-not-synced](bugs/commands/empty-output-not-synced.md): An output to an existing empty file was not synced
+- [entry-count-draft-refused](bugs/commands/entry-count-draft-refused.md): A wallet with several signers could not enable its entry count
 - [export-balances-stale](bugs/commands/export-balances-stale.md): `export balances` omitted a payment that had a receipt
 - [export-repeats-downloads](bugs/commands/export-repeats-downloads.md): `export balances` downloaded each block from every producer
 - [failed-draft-loses-outcome](bugs/commands/failed-draft-loses-outcome.md): A failed draft is reported as a duplicate
+- [failed-receipt-exits-zero](bugs/commands/failed-receipt-exits-zero.md): `receipt verify` exited with 0 for a payment that had failed
 - [false-key-rotation](bugs/commands/false-key-rotation.md): One producer faked a key rotation
+- [first-nonce-called-repeat](bugs/commands/first-nonce-called-repeat.md): The first `transfer --nonce` said that it had no effect
 - [http-cancelled-nonce-called-applied](bugs/commands/http-cancelled-nonce-called-applied.md): The HTTP API called a cancelled nonce `applied`
+- [imported-original-of-another-wallet](bugs/commands/imported-original-of-another-wallet.md): An import's original that another wallet signed counted as paid
+- [large-json-file-memory](bugs/commands/large-json-file-memory.md): A receipt or draft of 200 MB took 4.9 GB
 - [new-transfer-adopts-another](bugs/commands/new-transfer-adopts-another.md): A new transfer reported `applied` and paid nothing
 - [nonce-of-another-sender](bugs/commands/nonce-of-another-sender.md): A repeated nonce applied to another sender
 - [nonce-without-reference](bugs/commands/nonce-without-reference.md): Two callers got `applied` for one payment
+- [option-of-another-format-ignored](bugs/commands/option-of-another-format-ignored.md): An option of another file format was ignored
+- [options-before-subcommand](bugs/commands/options-before-subcommand.md): Options before a subcommand were ignored
+- [options-without-effect](bugs/commands/options-without-effect.md): Several options were accepted and then ignored
+- [own-transaction-by-signature](bugs/commands/own-transaction-by-signature.md): The C++ client took another call's transaction for its own
+- [payer-skips-cosigner-keys](bugs/commands/payer-skips-cosigner-keys.md): `Payer` did not check a cosigner's key against its import
+- [python-exit-crash](bugs/commands/python-exit-crash.md): A Python program crashed at its exit after an interrupted call
+- [python-fork-and-interrupt](bugs/commands/python-fork-and-interrupt.md): A forked Python worker hung, and Ctrl-C waited for the timeout
+- [python-stream-skips-page](bugs/commands/python-stream-skips-page.md): A Python stream skipped a page if a signal handler raised
 - [redemption-by-two-issuers](bugs/commands/redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)
 - [redemption-draft-needs-history](bugs/commands/redemption-draft-needs-history.md): A lost block stopped drafts of redemptions (partly open)
 - [redemption-with-scoped-issuer](bugs/commands/redemption-with-scoped-issuer.md): An issuer with a scoped token repeated a redemption
 - [refusal-confirmed-by-receipt](bugs/commands/refusal-confirmed-by-receipt.md): One refusal made a paid transfer `rejected`
+- [refusal-with-status-timeout](bugs/commands/refusal-with-status-timeout.md): A definite refusal had the status `timeout`
+- [rejected-after-token-ended](bugs/commands/rejected-after-token-ended.md): `transfer` reported `rejected` for an applied payment
 - [repeat-after-key-rotation](bugs/commands/repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
 - [retry-after-upgrade-refused](bugs/commands/retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
 - [retry-shared-by-equal-transfers](bugs/commands/retry-shared-by-equal-transfers.md): The retries of two equal transfers reported one payment twice
 - [retry-with-printed-nonce](bugs/commands/retry-with-printed-nonce.md): A retry with the printed nonce paid twice
+- [retryability-lists](bugs/commands/retryability-lists.md): `token_not_received` ended webhooks and streams
 - [review-accepts-foreign-key](bugs/commands/review-accepts-foreign-key.md): `transaction review` counted any key as a wallet's
+- [review-omits-signed-fields](bugs/commands/review-omits-signed-fields.md): A draft's review did not show all that is signed
 - [scoped-cosigner-cannot-draft](bugs/commands/scoped-cosigner-cannot-draft.md): A party with a scoped token could not draft its deal
 - [scoped-draft-refused](bugs/commands/scoped-draft-refused.md): A scoped token could not draft with `--nonce`
 - [secret-key-as-other-input](bugs/commands/secret-key-as-other-input.md): A secret key was printed, or taken as a public key
+- [stale-read-reports-lost-block](bugs/commands/stale-read-reports-lost-block.md): `--allow-stale` took lagging nodes for a lost block
+- [stream-livelock-under-quota](bugs/commands/stream-livelock-under-quota.md): A wallet webhook with a small query quota never delivered a backlog
+- [stream-on-slow-link](bugs/commands/stream-on-slow-link.md): On a slow link, a stream with a backlog never delivered
+- [threads-time-out-in-turn](bugs/commands/threads-time-out-in-turn.md): During an outage, a wallet's threads timed out one after another
 - [unconfirmed-negative-answer](bugs/commands/unconfirmed-negative-answer.md): One producer's negative answer was accepted
+- [unprinted-statement-advances-proof](bugs/commands/unprinted-statement-advances-proof.md): A statement that failed to print had already replaced its proof
+- [uuid-case-conflict](bugs/commands/uuid-case-conflict.md): A paid key conflicted with itself in the other case of its UUID
+- [webhook-needs-old-block](bugs/commands/webhook-needs-old-block.md): A quiet wallet's webhook could not restart
+- [webhook-repeats-accepted-request](bugs/commands/webhook-repeats-accepted-request.md): A webhook repeated a request that had got 200
 
 ## bugs/consensus
 
 - [damaged-header-recovery-fork](bugs/consensus/damaged-header-recovery-fork.md): One damaged header on the surviving disk made a recovery fork
+- [degraded-producer-withholds-provers](bugs/consensus/degraded-producer-withholds-provers.md): A degraded producer passed its provers on to nobody
 - [earlier-rules-version](bugs/consensus/earlier-rules-version.md): A faulty leader could order blocks under the rules of version 1
 - [endorsers-that-cannot-acknowledge](bugs/consensus/endorsers-that-cannot-acknowledge.md): Two stalled holder disks and three restarts halted the chain
 - [faulty-leader-reuses-attestations](bugs/consensus/faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?
@@ -335,7 +393,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [job-flood-prolongs-stalling-leader](bugs/consensus/job-flood-prolongs-stalling-leader.md): A flood of jobs kept a leader that omits leases for over a minute
 - [late-handover-shortens-survey](bugs/consensus/late-handover-shortens-survey.md): A late hand-over left the survey of its epoch no time
 - [late-recovery-restarts-all-holders](bugs/consensus/late-recovery-restarts-all-holders.md): A late or repeated recovery restarts every holder
+- [late-recovery-voids-receipts](bugs/consensus/late-recovery-voids-receipts.md): A late recovery, or a rehearsal's, started a generation on a healthy chain
 - [late-validator-halt](bugs/consensus/late-validator-halt.md): A validator that starts late cannot restore a quorum (open)
+- [leader-without-provers](bugs/consensus/leader-without-provers.md): A leader without a link to any prover halted the chain
 - [long-stalls](bugs/consensus/long-stalls.md): Stalls of a minute from raised timeouts
 - [lying-validator-locks-order-tip](bugs/consensus/lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized
 - [missed-recovery-keeps-submissions](bugs/consensus/missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
@@ -349,7 +409,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [recovery-apply-fails-after-handover](bugs/consensus/recovery-apply-fails-after-handover.md): `recovery apply` failed although it had resumed the chain
 - [recovery-apply-false-success](bugs/consensus/recovery-apply-false-success.md): Applying an earlier recovery reported success in a new halt
 - [recovery-without-witnesses](bugs/consensus/recovery-without-witnesses.md): A recovery without witnesses can replace unreported final blocks
+- [rehearsal-handover-aborts-holders](bugs/consensus/rehearsal-handover-aborts-holders.md): One node of a rehearsal aborted every live holder
 - [repeated-view-after-rollback](bugs/consensus/repeated-view-after-rollback.md): Rolled-back validators voted twice at one rank
+- [replaying-leader](bugs/consensus/replaying-leader.md): A replaying producer was elected, and proved final blocks again
 - [restart-claimed-unprovable-blocks](bugs/consensus/restart-claimed-unprovable-blocks.md): A restart of one holder made all others unready
 - [restart-dropped-stored-tail](bugs/consensus/restart-dropped-stored-tail.md): A restart of all holders dropped a deep tail
 - [restart-without-endorsement-quorum](bugs/consensus/restart-without-endorsement-quorum.md): A restart halts the chain while 2 of 7 holders are absent (open)
@@ -370,6 +432,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [upgrade-with-unproven-lock](bugs/consensus/upgrade-with-unproven-lock.md): Open: an upgrade from 0.2.0 halts on a locked removal, or a locked block with few copies
 - [validator-header-gap](bugs/consensus/validator-header-gap.md): A validator that keeps all headers had a permanent gap
 - [validator-on-lost-chain](bugs/consensus/validator-on-lost-chain.md): An empty validator aborts on a lost chain
+- [validator-shows-unreleased-block](bugs/consensus/validator-shows-unreleased-block.md): Validators showed a block with one or two copies as final
 - [validators-in-higher-view](bugs/consensus/validators-in-higher-view.md): Validators stayed in a higher view and stopped voting
 - [view-known-only-to-validators](bugs/consensus/view-known-only-to-validators.md): Sixteen producers took 66 s to reach the validators' view
 - [views-without-release-quorum](bugs/consensus/views-without-release-quorum.md): Views without a release quorum lifted the removal guard
@@ -377,32 +440,45 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## bugs/explorer
 
 - [explorer-failed-issuance](bugs/explorer/explorer-failed-issuance.md): A failed issuance hid the outcomes of its block
+- [explorer-filter-and-formats](bugs/explorer/explorer-filter-and-formats.md): The explorer matched account ids in hashes, and showed raw values
 - [explorer-filter-misses](bugs/explorer/explorer-filter-misses.md): The filter reported false misses
 - [explorer-filter-under-quota](bugs/explorer/explorer-filter-under-quota.md): The explorer's filter never finished under a quota
 - [explorer-frozen-blocks](bugs/explorer/explorer-frozen-blocks.md): The latest blocks froze under the pointer
 - [explorer-leg-currency](bugs/explorer/explorer-leg-currency.md): The explorer showed a failed leg in the wrong currency
 - [explorer-old-balance](bugs/explorer/explorer-old-balance.md): The explorer kept an old balance
 - [explorer-pruned-statement](bugs/explorer/explorer-pruned-statement.md): A pruning producer showed no statement
+- [explorer-reservation-state](bugs/explorer/explorer-reservation-state.md): Every reservation read "Applied" in the explorer
 - [explorer-scroll-and-restart](bugs/explorer/explorer-scroll-and-restart.md): The explorer misled on phones and after a restart
+- [explorer-stale-tables](bugs/explorer/explorer-stale-tables.md): The validators and the latest blocks looked live when they were not
+
+## bugs/ledger
+
+- [forged-import-records](bugs/ledger/forged-import-records.md): A stolen hot key forged the records of an import
+- [hot-key-fills-nonce-tree](bugs/ledger/hot-key-fills-nonce-tree.md): A stolen hot key blocked its own revocation
 
 ## bugs/load
 
 - [admission-backlog-exceeds-targets](bugs/load/admission-backlog-exceeds-targets.md): The backlog under overload exceeds its targets
 - [change-starved-under-overload](bugs/load/change-starved-under-overload.md): A membership change starved under overload
 - [constant-delay-taken-for-queue](bugs/load/constant-delay-taken-for-queue.md): A constant delay was taken for a queue
+- [expiries-bypass-backpressure](bugs/load/expiries-bypass-backpressure.md): Simultaneous expiries delayed all other payments
 - [failover-misses-targets](bugs/load/failover-misses-targets.md): Two faulty leaders, or a withholding domain, miss the failover targets
 - [member-exceeds-budgets](bugs/load/member-exceeds-budgets.md): One producer exceeds the limits on forks and nonces
 - [member-occupies-protocol-thread](bugs/load/member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [overload-collapse](bugs/load/overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
+- [oversized-witness](bugs/load/oversized-witness.md): A witness above the message limit halted the chain
 - [salt-tail-memory](bugs/load/salt-tail-memory.md): The tail took more memory than its limit assumed
 - [stalled-relays-miss-their-bound](bugs/load/stalled-relays-miss-their-bound.md): Stalled relays in every group could delay a transfer for over 5 s
 
 ## bugs/membership
 
+- [activation-with-outdated-check](bugs/membership/activation-with-outdated-check.md): An activation passed every check, and then all holders exited
 - [added-holders-lost-release-quorum](bugs/membership/added-holders-lost-release-quorum.md): Adding dead holders stopped all receipts for good
+- [added-node-lacks-release](bugs/membership/added-node-lacks-release.md): `cluster add` admitted a node without the active release
 - [archive-removed-before-first-pruning](bugs/membership/archive-removed-before-first-pruning.md): An archive could leave while the producers pruned for the first time
 - [backfill-snapshot-removed](bugs/membership/backfill-snapshot-removed.md): A new snapshot made reproducible receipts unavailable
 - [dead-holder-not-replaceable](bugs/membership/dead-holder-not-replaceable.md): A dead holder of the default four could not be replaced
+- [default-custody-needs-one-site](bugs/membership/default-custody-needs-one-site.md): The default custody policy needed the one site that had all archives
 - [handover-only-on-removed-members](bugs/membership/handover-only-on-removed-members.md): The chain halted if only removed members had the hand-over
 - [hidden-copies-block-removal](bugs/membership/hidden-copies-block-removal.md): No bug: a holder that hides its copies blocks a removal
 - [locked-removal-halt](bugs/membership/locked-removal-halt.md): A power loss during the removal of a holder halted the chain
@@ -410,7 +486,10 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [lost-header-lifts-removal-guard](bugs/membership/lost-header-lifts-removal-guard.md): A damaged header allowed the removal of the only holder of final blocks
 - [missing-votes-lift-removal-guard](bugs/membership/missing-votes-lift-removal-guard.md): Views without validators' votes lifted the removal guard
 - [moved-holder-could-not-start](bugs/membership/moved-holder-could-not-start.md): A moved holder could not start with an empty disk
+- [newest-handover-without-spare](bugs/membership/newest-handover-without-spare.md): An unreadable page in the newest hand-over stopped a node at every start
+- [offline-stake-counted-as-ready](bugs/membership/offline-stake-counted-as-ready.md): A dead validator's stake counted as ready for a release
 - [outage-before-handover](bugs/membership/outage-before-handover.md): A membership change prolonged an outage by up to a minute
+- [outdated-report-after-clock-correction](bugs/membership/outdated-report-after-clock-correction.md): An outdated release report survived the correction of a clock
 - [promoted-archive-ready-too-early](bugs/membership/promoted-archive-ready-too-early.md): A producer that became an archive was ready without its pruned blocks
 - [removal-beside-newly-stalled-disk](bugs/membership/removal-beside-newly-stalled-disk.md): A disk that had just stalled counted as a copy in a removal
 - [removal-counted-stalled-disk](bugs/membership/removal-counted-stalled-disk.md): A removal counted a stalled disk as a copy of all later blocks
@@ -440,8 +519,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [disk-alert-misses-volume](bugs/operations/disk-alert-misses-volume.md): `DiskLow` missed a volume that was over 90% full
 - [expired-authority-blamed-nodes](bugs/operations/expired-authority-blamed-nodes.md): `diagnose` reported valid certificates as expired
 - [expired-certificate-stops-diagnosis](bugs/operations/expired-certificate-stops-diagnosis.md): One expired certificate prevented any diagnosis over HTTPS
+- [false-producers-unreachable-alert](bugs/operations/false-producers-unreachable-alert.md): The shipped monitoring files raised a permanent critical alert
 - [fatal-error-with-unread-log](bugs/operations/fatal-error-with-unread-log.md): A failed node did not exit while nobody read its standard error
+- [following-audit-loses-holders](bugs/operations/following-audit-loses-holders.md): `audit --follow` audited nothing once the holders of the genesis were replaced
 - [full-disk-discards-signal](bugs/operations/full-disk-discards-signal.md): A full disk just before SIGTERM discarded the signal
+- [healthy-after-failed-request](bugs/operations/healthy-after-failed-request.md): `diagnose` said `healthy` if one request failed
 - [healthy-after-holder-replacement](bugs/operations/healthy-after-holder-replacement.md): `diagnose` said `healthy` after a holder's replacement, although blocks were lost
 - [healthy-after-loss-of-stake](bugs/operations/healthy-after-loss-of-stake.md): `diagnose` said `healthy` after a loss of stake
 - [healthy-with-unready-holder](bugs/operations/healthy-with-unready-holder.md): `diagnose` said `healthy` with an unready holder
@@ -453,6 +535,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [member-findings](bugs/operations/member-findings.md): `diagnose` said `healthy` beside four faults of members
 - [node-output-overwrites-genesis](bugs/operations/node-output-overwrites-genesis.md): A node output could overwrite a foreign genesis or a store
 - [node-output-overwrites-key](bugs/operations/node-output-overwrites-key.md): `start_id_file` or `log_file` could destroy the node's key
+- [oom-kill-of-standby-stops-node](bugs/operations/oom-kill-of-standby-stops-node.md): An OOM kill during an upgrade stopped the running node
 - [output-destroys-file](bugs/operations/output-destroys-file.md): Outputs destroyed keys, tokens and earlier results
 - [output-file-is-standard-output](bugs/operations/output-file-is-standard-output.md): An export to a redirected standard output lost its first rows
 - [output-path-through-dangling-link](bugs/operations/output-path-through-dangling-link.md): `log_file` could name a derived file, and a token registry replaced a dangling link
@@ -484,14 +567,29 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [amendment-ignored-later-batches-of-predecessor](bugs/payouts/amendment-ignored-later-batches-of-predecessor.md): An amendment paid an invoice that its predecessor had paid since
 - [balance-files-misread](bugs/payouts/balance-files-misread.md): Balance and genesis account files were misread
+- [camt-ids-and-self-payments](bugs/payouts/camt-ids-and-self-payments.md): camt.053 repeated a statement id, and omitted payments to oneself
+- [cell-format-showed-another-value](bugs/payouts/cell-format-showed-another-value.md): A cell's format showed another text, scale or currency than was paid
 - [country-before-currency-name](bugs/payouts/country-before-currency-name.md): "SA Rand" was paid in dollars, and "whole dollars" was refused
 - [csv-second-readings](bugs/payouts/csv-second-readings.md): The other rows of a file decide between two readings of one
+- [dry-run-skipped-approvals](bugs/payouts/dry-run-skipped-approvals.md): A dry run ignored approvals, and an expired approval left a pending report
 - [foreign-currency-paid](bugs/payouts/foreign-currency-paid.md): A file in another currency was paid in the sender's
+- [further-date-and-unit-forms](bugs/payouts/further-date-and-unit-forms.md): Two more forms of dates, and two of units, passed
 - [genesis-short-row](bugs/payouts/genesis-short-row.md): A short row of genesis balances took another column's number
 - [genesis-split-balance-with-unit](bugs/payouts/genesis-split-balance-with-unit.md): A genesis balance of `2,500 USD` was read as 2
+- [illegible-cells-paid](bugs/payouts/illegible-cells-paid.md): Cells that no reviewer could read were paid
+- [localized-month-changed-id](bugs/payouts/localized-month-changed-id.md): A month that a spreadsheet rewrote in another language changed the id
+- [lost-non-payment-paid](bugs/payouts/lost-non-payment-paid.md): After a restore, a repeated payout paid rows that its results listed as cancelled or failed
+- [merged-and-hidden-cells](bugs/payouts/merged-and-hidden-cells.md): Merged cells counted only for their first row, and hidden rows were paid
+- [message-id-refused-as-date](bugs/payouts/message-id-refused-as-date.md): A pain.001 whose id resembled a date could not be paid
 - [more-spellings-of-units-and-senders](bugs/payouts/more-spellings-of-units-and-senders.md): Split amounts, units and senders in further spellings were paid
+- [new-message-reported-paid](bugs/payouts/new-message-reported-paid.md): A new pain.001 that reused its ids and results file got ACSC without a payment
 - [note-between-line-breaks-refused](bugs/payouts/note-between-line-breaks-refused.md): A quoted note between two line breaks was refused
+- [numbered-copy-changed-cells](bugs/payouts/numbered-copy-changed-cells.md): `add-ids` turned text into formulas, and refused cells into payable text
+- [numbered-copy-had-rounded-amount](bugs/payouts/numbered-copy-had-rounded-amount.md): `add-ids` copied an amount that the spreadsheet had rounded
+- [numbered-ids-refused-as-dates](bugs/payouts/numbered-ids-refused-as-dates.md): `add-ids` wrote ids that a payout refused
 - [ordinary-files-refused](bugs/payouts/ordinary-files-refused.md): Ordinary spreadsheet files were refused
+- [other-output-replaced-results](bugs/payouts/other-output-replaced-results.md): Another command replaced the results of a payout
+- [paused-run-replaced-results](bugs/payouts/paused-run-replaced-results.md): A paused run replaced later results, and its pain.002 rejected a paid transfer
 - [payout-after-hides-later-amendment](bugs/payouts/payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](bugs/payouts/payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
 - [payout-ambiguous-revision](bugs/payouts/payout-ambiguous-revision.md): Three kinds of revised reference were paid again
@@ -598,13 +696,22 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [payout-verification-under-quota](bugs/payouts/payout-verification-under-quota.md): A payout under two quotas ends long after its last row
 - [qualified-currency-paid](bugs/payouts/qualified-currency-paid.md): "NZ dollar" was paid as US dollars, and "Wei Dong" was refused
 - [revision-markers-of-several-tokens](bugs/payouts/revision-markers-of-several-tokens.md): A corrected file with `rev 2` in its references was paid again
+- [rows-identified-by-line](bugs/payouts/rows-identified-by-line.md): One edited transfer of a pain.001 on one line made all count as edited
 - [split-amounts-and-totals-rows](bugs/payouts/split-amounts-and-totals-rows.md): Split amounts and totals rows were paid
+- [title-unit-ignored](bugs/payouts/title-unit-ignored.md): A title that stated another currency or unit was ignored
 - [totals-row-without-a-known-label](bugs/payouts/totals-row-without-a-known-label.md): A totals row was paid although its amount was the sum of its group
 - [transfer-writes-payout-log](bugs/payouts/transfer-writes-payout-log.md): `transfer` could write an entry of the payout log
+- [twelve-hour-date-changed-id](bugs/payouts/twelve-hour-date-changed-id.md): Two more forms of a rewritten date changed the id
 - [two-candidate-columns](bugs/payouts/two-candidate-columns.md): The wrong of two columns was paid
+- [uncomputed-formula-read-as-zero](bugs/payouts/uncomputed-formula-read-as-zero.md): A formula that was never computed was read as 0 or as empty
+- [unit-hidden-in-title-cell](bugs/payouts/unit-hidden-in-title-cell.md): A title's formula or number format hid its unit
+- [unit-in-numbers-and-column-names](bugs/payouts/unit-in-numbers-and-column-names.md): Numeric scales and programmers' column names passed the check of units
+- [valid-tables-refused-or-slow](bugs/payouts/valid-tables-refused-or-slow.md): A reference with bars broke its results, an empty column name was refused, and a small workbook took 12 s
 
 ## bugs/sdk
 
+- [balance-after-restore-is-older](bugs/sdk/balance-after-restore-is-older.md): After a lossy restore, `prove_balance()` returned an older balance
+- [clients-take-current-blocks-for-lost](bugs/sdk/clients-take-current-blocks-for-lost.md): Clients took current blocks for lost ones
 - [sdk-account-stream-blocked](bugs/sdk/sdk-account-stream-blocked.md): An exchange ended an account's verified stream
 - [sdk-added-reference-repeats-key](bugs/sdk/sdk-added-reference-repeats-key.md): A key paid again with an added reference after its store was replaced
 - [sdk-anchor-raised-unchecked](bugs/sdk/sdk-anchor-raised-unchecked.md): An SDK store forgot a restore of the cluster
@@ -614,7 +721,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sdk-client-refuses-restored-chain](bugs/sdk/sdk-client-refuses-restored-chain.md): A running SDK client times out after a restore of the cluster
 - [sdk-commit-after-restore](bugs/sdk/sdk-commit-after-restore.md): A commit that reached a restored store hid a payment
 - [sdk-connection-reset-skips-import](bugs/sdk/sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice
+- [sdk-continues-after-rollback](bugs/sdk/sdk-continues-after-rollback.md): After a rollback, the SDK kept paying on the new chain, or only timed out
 - [sdk-copied-store-pays-twice](bugs/sdk/sdk-copied-store-pays-twice.md): A copied store paid a key twice
+- [sdk-cosigner-key-unchecked](bugs/sdk/sdk-cosigner-key-unchecked.md): The SDK paid an old exchange again under a cosigner's key
 - [sdk-damaged-store-pays-twice](bugs/sdk/sdk-damaged-store-pays-twice.md): A `FileStore` that was copied under load paid final keys again
 - [sdk-database-restored-under-worker](bugs/sdk/sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-deal-search-gaps](bugs/sdk/sdk-deal-search-gaps.md): The SDK's search missed three kinds of repeated deal
@@ -625,6 +734,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sdk-failed-commit-ends-process](bugs/sdk/sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
 - [sdk-failed-key-executes-later](bugs/sdk/sdk-failed-key-executes-later.md): A failed key executed with a new store
 - [sdk-false-header-hash](bugs/sdk/sdk-false-header-hash.md): One producer could make the SDK report a restore
+- [sdk-false-pending-status](bugs/sdk/sdk-false-pending-status.md): One URL of three reported a failed key as `pending`
 - [sdk-false-quota-refusals](bugs/sdk/sdk-false-quota-refusals.md): One of two URLs blocks the SDK with false quota refusals
 - [sdk-fence-exhausts-leaf-budget](bugs/sdk/sdk-fence-exhausts-leaf-budget.md): The fences after a recovery exhausted `nonce_leaf_budget`
 - [sdk-fence-exhausts-quota](bugs/sdk/sdk-fence-exhausts-quota.md): Each start of a wallet spent 1,024 queries on its own fence
@@ -634,7 +744,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sdk-foreign-receipt-reported-as-own](bugs/sdk/sdk-foreign-receipt-reported-as-own.md): Another program's equal transfer was reported as the key's payment
 - [sdk-gaps-never-cancelled](bugs/sdk/sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
 - [sdk-header-proof-ignores-abort](bugs/sdk/sdk-header-proof-ignores-abort.md): A stream ignored its abort while it proved a header
+- [sdk-header-queries-starve-under-quota](bugs/sdk/sdk-header-queries-starve-under-quota.md): Header queries starved each other under a quota
 - [sdk-high-nonce-disables-wallet](bugs/sdk/sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
+- [sdk-import-original-of-another-wallet](bugs/sdk/sdk-import-original-of-another-wallet.md): The SDK timed out on an imported key whose original was not the wallet's payment
 - [sdk-import-request-per-cancellation](bugs/sdk/sdk-import-request-per-cancellation.md): An import sent one request for each cancellation
 - [sdk-import-short-cancellations-quota](bugs/sdk/sdk-import-short-cancellations-quota.md): Short cancellations exhausted a query quota during an import
 - [sdk-invalid-key-unresolved](bugs/sdk/sdk-invalid-key-unresolved.md): An invalid public key was unresolved on every call
@@ -671,9 +783,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sdk-query-quota-blocks-import](bugs/sdk/sdk-query-quota-blocks-import.md): A query quota kept a new store from paying
 - [sdk-quota-skips-confirmation](bugs/sdk/sdk-quota-skips-confirmation.md): A quota refusal let one lying producer cause a double payment
 - [sdk-read-only-repeated-batch](bugs/sdk/sdk-read-only-repeated-batch.md): A read-only token could not repeat a paid batch under a query quota
+- [sdk-read-retains-deadline](bugs/sdk/sdk-read-retains-deadline.md): The SDK retained memory for every read
 - [sdk-reader-limit](bugs/sdk/sdk-reader-limit.md): Only 126 processes could share a store
 - [sdk-recovered-url-ignored](bugs/sdk/sdk-recovered-url-ignored.md): A URL was ignored after a timeout, so one lying producer caused a double payment
 - [sdk-reference-delays-other-payments](bugs/sdk/sdk-reference-delays-other-payments.md): A payment with a reference delays those without
+- [sdk-refuses-mounted-key](bugs/sdk/sdk-refuses-mounted-key.md): The SDK refused a key file that Kubernetes mounts
 - [sdk-repeated-batch-exhausts-quota](bugs/sdk/sdk-repeated-batch-exhausts-quota.md): A repeated batch starved under a query quota
 - [sdk-repeated-issuance-refused](bugs/sdk/sdk-repeated-issuance-refused.md): Repeating an applied issuance threw `currency_invalid`
 - [sdk-repeats-applied-deal](bugs/sdk/sdk-repeats-applied-deal.md): The SDK executed a deal again that the command had applied
@@ -685,6 +799,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sdk-restored-store-not-fenced](bugs/sdk/sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
 - [sdk-retries-resolve-no-row](bugs/sdk/sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](bugs/sdk/sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
+- [sdk-running-read-misses-restore](bugs/sdk/sdk-running-read-misses-restore.md): A read that ran during a restore timed out, and blamed honest producers
 - [sdk-scoped-token-wrong-currency](bugs/sdk/sdk-scoped-token-wrong-currency.md): The SDK applied an amount in the wrong currency with a scoped token
 - [sdk-second-producer-replays-receipt](bugs/sdk/sdk-second-producer-replays-receipt.md): A lost receipt was accepted from the second producer that was asked
 - [sdk-second-restore-defeats-fence](bugs/sdk/sdk-second-restore-defeats-fence.md): A second restore of the same backups lets a lost transaction repeat a payment
@@ -721,11 +836,17 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## bugs/storage
 
 - [backfilled-index-not-flushed](bugs/storage/backfilled-index-not-flushed.md): A restart of all holders loses backfilled outcomes above a lost block
+- [backup-omitted-token-revocations](bugs/storage/backup-omitted-token-revocations.md): A token that was revoked before a backup worked after the restore
+- [backup-waited-for-dropped-blocks](bugs/storage/backup-waited-for-dropped-blocks.md): `backup` waited for blocks that a recovery had dropped
 - [certificate-repair-tore-header](bugs/storage/certificate-repair-tore-header.md): A power loss during the repair of a certificate destroyed an intact header
+- [checked-segments-never-written](bugs/storage/checked-segments-never-written.md): Every start compared the whole history, and one bad page of headers stopped a holder
+- [copy-ended-between-lock-and-start](bugs/storage/copy-ended-between-lock-and-start.md): A copy that ended between a recovery's lock and its start paid the wrong owner
 - [corrupt-handover-ended-node](bugs/storage/corrupt-handover-ended-node.md): A corrupt hand-over could end a node
 - [corrupt-handover-served-as-empty](bugs/storage/corrupt-handover-served-as-empty.md): A corrupt hand-over was served as an empty list
 - [corrupt-reads-repaired-forever](bugs/storage/corrupt-reads-repaired-forever.md): A holder whose block reads were all corrupt stayed ready
 - [derived-files-not-scrubbed](bugs/storage/derived-files-not-scrubbed.md): A corrupt derived file made every backup incomplete
+- [download-dropped-uncertified-blocks](bugs/storage/download-dropped-uncertified-blocks.md): `download` dropped the shipped blocks after the last certificate
+- [download-took-a-dead-branch](bugs/storage/download-took-a-dead-branch.md): `download` took the branch of a rehearsal or a rollback
 - [failed-open-discarded-index](bugs/storage/failed-open-discarded-index.md): A failed open discarded an intact index
 - [failed-read-destroyed-blocks](bugs/storage/failed-read-destroyed-blocks.md): Transient read errors during a start destroyed final blocks
 - [failed-sync-in-header-store](bugs/storage/failed-sync-in-header-store.md): Headers of a failed sync were reported as durable
@@ -734,10 +855,12 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [full-disk-at-index-open](bugs/storage/full-disk-at-index-open.md): A full disk ended a node while its outcome index opened
 - [full-disk-cancels-stop](bugs/storage/full-disk-cancels-stop.md): A full disk during the drain cancelled SIGTERM
 - [full-disk-while-handovers-open](bugs/storage/full-disk-while-handovers-open.md): A full disk ended a node while it opened its hand-overs
+- [full-producer-never-prunes](bugs/storage/full-producer-never-prunes.md): A producer with a full disk never pruned
 - [full-store-volume](bugs/storage/full-store-volume.md): A full volume of a store, or a lack of inodes, ended the producer
 - [handovers-not-scrubbed](bugs/storage/handovers-not-scrubbed.md): A deleted or corrupt file of hand-overs went unnoticed
 - [header-repair-order](bugs/storage/header-repair-order.md): Lost headers delayed the repair of intact ones
 - [honest-snapshot-source-banned](bugs/storage/honest-snapshot-source-banned.md): An honest source of a large snapshot was banned
+- [index-compaction-fills-disk](bugs/storage/index-compaction-fills-disk.md): The weekly compaction of a pruned index could fill the disk
 - [index-ingestion-read-error](bugs/storage/index-ingestion-read-error.md): A failed read during ingestion listed payments twice
 - [index-log-write-abort](bugs/storage/index-log-write-abort.md): A failed write to RocksDB's text log aborted the producer
 - [index-table-boundary-error](bugs/storage/index-table-boundary-error.md): A flipped bit in an index table hid credits
@@ -752,6 +875,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [lost-headers-stop-statements](bugs/storage/lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](bugs/storage/lost-start-id.md): A lost start id voided intact voting records
 - [misled-holder-unready](bugs/storage/misled-holder-unready.md): A lying leader kept one holder unready
+- [object-request-timeouts](bugs/storage/object-request-timeouts.md): Requests to object stores had a fixed timeout, and were neither repeated nor cancelled
+- [offloaded-blocks-counted-as-copies](bugs/storage/offloaded-blocks-counted-as-copies.md): Holders counted offloaded blocks as their own copies
+- [offloaded-height-removed-too-early](bugs/storage/offloaded-height-removed-too-early.md): One start without `object_stores_file` left the offloaded blocks unavailable
 - [old-producer-on-upgraded-data](bugs/storage/old-producer-on-upgraded-data.md): A producer of 0.1.0 opened an upgraded directory
 - [power-loss-tore-old-header](bugs/storage/power-loss-tore-old-header.md): A power loss destroyed an old, durable header
 - [pruned-index-never-skips](bugs/storage/pruned-index-never-skips.md): Pruning producers stayed unready after the archives lost blocks
@@ -760,11 +886,17 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [pruning-stops-after-skip](bugs/storage/pruning-stops-after-skip.md): Producers stop pruning after archives skipped reproducible results (open)
 - [ready-with-stalled-index](bugs/storage/ready-with-stalled-index.md): A producer with a stalled index was ready
 - [ready-with-unread-corruption](bugs/storage/ready-with-unread-corruption.md): Readiness ignored corruption that nobody had read
+- [refused-snapshot-blocked-downloads](bugs/storage/refused-snapshot-blocked-downloads.md): A store that refused its snapshots was `healthy`, and no `download` worked
 - [replaced-disk-receipt-size](bugs/storage/replaced-disk-receipt-size.md): Receipts grow after a disk replacement
 - [replaced-segment-files](bugs/storage/replaced-segment-files.md): A holder attested into a replaced block file
 - [replay-needs-certificates](bugs/storage/replay-needs-certificates.md): Lost certificates halted or delayed a replay
+- [replica-disconnected-after-lost-header](bugs/storage/replica-disconnected-after-lost-header.md): Holders disconnected a replica that had lost a header
+- [replica-stopped-inside-lost-headers](bugs/storage/replica-stopped-inside-lost-headers.md): A replica that stopped inside a range of lost headers never catches up
+- [replica-stops-at-lost-header](bugs/storage/replica-stops-at-lost-header.md): No new replica passed a header that no node has
 - [sharding-stalled-by-honest-failures](bugs/storage/sharding-stalled-by-honest-failures.md): Honest holders kept a sharded holder from deleting its surplus blocks
+- [sharding-with-offloaded-blocks](bugs/storage/sharding-with-offloaded-blocks.md): A sharding cluster that was restored with `--skip-old-blocks` served no old receipt
 - [signer-constant-time](bugs/storage/signer-constant-time.md): The bulk signer had no constant-time check
+- [skipped-snapshots-stop-payments](bugs/storage/skipped-snapshots-stop-payments.md): Skipped snapshots stopped payments with ids, while `diagnose` said `healthy`
 - [slow-link-never-caught-up](bugs/storage/slow-link-never-caught-up.md): A producer on a slow link never caught up
 - [snapshot-deleted-after-read-error](bugs/storage/snapshot-deleted-after-read-error.md): An intact snapshot was deleted after a failed read
 - [snapshot-height-after-restart](bugs/storage/snapshot-height-after-restart.md): `snapshot_height` was 0 after a restart
@@ -772,6 +904,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [snapshot-quarantine](bugs/storage/snapshot-quarantine.md): A corrupt snapshot was deleted before it had a replacement
 - [snapshot-read-not-retried](bugs/storage/snapshot-read-not-retried.md): A transient read error in the only snapshot halted the chain
 - [stale-certificate-copy](bugs/storage/stale-certificate-copy.md): A stale certificate copy let a recovery lock less than a receipt
+- [stale-offloaded-height](bugs/storage/stale-offloaded-height.md): A stale `offloaded-height` made a backup without 1,024 blocks `complete`
 - [start-id-copy-ignored](bugs/storage/start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
 - [start-truncates-handovers](bugs/storage/start-truncates-handovers.md): A start truncates `handovers` at a corrupt record
 - [superseded-data-directory](bugs/storage/superseded-data-directory.md): A return to superseded data directories forked the chain
@@ -779,12 +912,15 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [transient-read-erased-handovers](bugs/storage/transient-read-erased-handovers.md): Two transient read errors erased an intact `handovers` file
 - [transient-start-id-read](bugs/storage/transient-start-id-read.md): One failed read of a start id file discarded an intact voting record
 - [uncertified-blocks-replaced](bugs/storage/uncertified-blocks-replaced.md): Open: a recovery can replace a final block whose data a holder has
+- [unfinished-snapshot-keeps-disk-full](bugs/storage/unfinished-snapshot-keeps-disk-full.md): A holder's own unfinished snapshot kept its disk full
 - [unreadable-handover-sector](bugs/storage/unreadable-handover-sector.md): An unreadable sector in `handovers` ends the node at every start (open)
 - [unreadable-holder-counted-as-copy](bugs/storage/unreadable-holder-counted-as-copy.md): A holder that could not read any block stayed ready
 - [unreadable-identity-sector](bugs/storage/unreadable-identity-sector.md): An unreadable sector in `identity` or `final-certificate` ended every start
 - [unreadable-sector-crash-loop](bugs/storage/unreadable-sector-crash-loop.md): Open: an unreadable sector outside the blocks ends the producer after every start
 - [unreadable-small-files](bugs/storage/unreadable-small-files.md): An unreadable sector in a start id file or `final-certificate` ended every start
 - [unreadable-snapshot-not-replaced](bugs/storage/unreadable-snapshot-not-replaced.md): A running holder never replaced its unreadable snapshot
+- [unrestorable-store-was-healthy](bugs/storage/unrestorable-store-was-healthy.md): A store from which no restore worked was `healthy`
+- [waiting-holder-retained-blocks](bugs/storage/waiting-holder-retained-blocks.md): A pruning holder that waited for space kept ever more blocks in memory
 
 ## bugs/testing
 
@@ -795,6 +931,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [first-fetch-hangs-test](bugs/testing/first-fetch-hangs-test.md): A test of the explorer hung during a restart
 - [masked-mutations](bugs/testing/masked-mutations.md): Three safety rules had no test that failed without them
 - [merged-report-finality-gap](bugs/testing/merged-report-finality-gap.md): A merged report understated the finality gap
+- [private-forks-quadratic-scan](bugs/testing/private-forks-quadratic-scan.md): The search for the available height was quadratic in a tail without custody
 - [simulator-exemptions-removed](bugs/testing/simulator-exemptions-removed.md): Exemptions in the simulator hid bugs
 - [sort-key-reads-the-clock](bugs/testing/sort-key-reads-the-clock.md): A sort key that read the clock crashed the leader
 - [stopped-test-cluster-loses-ports](bugs/testing/stopped-test-cluster-loses-ports.md): A test's stopped cluster could lose its ports
@@ -812,6 +949,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [intact-index-prevented-timestamp-fetch](bugs/time/intact-index-prevented-timestamp-fetch.md): A holder with an intact index never fetched lost timestamps
 - [lost-blocks-stop-dates](bugs/time/lost-blocks-stop-dates.md): Lost blocks stopped all later statements
 - [lost-headers-misdate-blocks](bugs/time/lost-headers-misdate-blocks.md): An archive with lost headers misdated later blocks
+- [one-clock-stops-statements](bugs/time/one-clock-stops-statements.md): One holder's wrong clock stopped statements and wallet streams
 - [outage-redates-corrected-blocks](bugs/time/outage-redates-corrected-blocks.md): An outage redated blocks that corrected clocks stamped
 - [producer-kept-incomplete-timestamps](bugs/time/producer-kept-incomplete-timestamps.md): A producer kept timestamps that omitted lost headers
 - [pruning-changed-closed-periods](bugs/time/pruning-changed-closed-periods.md): Pruning changed a closed period

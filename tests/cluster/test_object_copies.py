@@ -1,11 +1,21 @@
 """Offloaded blocks have as many copies as independent stores deliver them."""
 
+import shutil
+import tempfile
+
 from harness import format_payment_path, send_http_request, wait_until
 from object_store_case import OFFLOADING_SETTINGS, ObjectStoreTestCase
 from object_stores import write_stores_file
 
 NAMES = [f"producer-{index}" for index in range(4)]
 LOCAL_HOLDER = "producer-4"
+
+
+def setUpModule():
+    """A holder fetches blocks back only while a tenth of its file system is free."""
+    usage = shutil.disk_usage(tempfile.gettempdir())
+    if usage.free < usage.total / 8:
+        tempfile.tempdir = "/dev/shm"
 
 
 class ObjectCopyTest(ObjectStoreTestCase):
