@@ -5,6 +5,9 @@ from pathlib import Path
 
 import openpyxl
 import xlsxwriter
+from openpyxl.formatting.rule import Rule
+from openpyxl.styles.differential import DifferentialStyle
+from openpyxl.styles.numbers import NumberFormat
 
 from harness import run_command
 from known_failure import expect_known_failure
@@ -103,21 +106,38 @@ class WorkbookWriterTest(PayoutTestCase):
             (("A1", date, '"Payroll in EUR, "mmm yyyy'), "currency_mismatch", '"EUR"'),
             (("A1", 2027, '0" (000s)"'), "currency_mismatch", '"000"'),
             (("C5", 1234.8, '0" EUR"'), "currency_mismatch", '"EUR"'),
+            (("C5", "=SUM(C3:C4)", '#,##0.00" EUR"'), "currency_mismatch", '"EUR"'),
+            (("C5", "=SUM(C3:C4)", "[$€-407] #,##0.00"), "currency_mismatch", '"EUR"'),
         ]:
             with self.subTest(cell):
                 self.assert_error(self.pay_workbook(self.write_with_cell(*cell), 1), code, message_part)
         self.assert_paid_exactly([])
         for cell in [("A1", date, '"Payroll in USD, "mmm yyyy'), ("A1", date, "[$-409]m/d/yy h:mm AM/PM"),
-                     ("A1", 0.5, "0%"), ("C5", 1234.8, '"$"#,##0')]:
+                     ("A1", 0.5, "0%"), ("C5", 1234.8, '"$"#,##0'), ("C5", "=SUM(C3:C4)", '"$"#,##0.00')]:
             self.pay_workbook(self.write_with_cell(*cell))
         self.assert_paid_exactly(ROWS)
 
-    def test_footer_whose_uncomputed_formula_states_a_unit_is_refused(self):
-        path = self.write_with_cell("D5", '="Amounts in "&"EUR"')
+    def pay_and_export_balances(self, path):
         self.cluster.start_command("payout", path, "--from", self.sender, currency="USD", count=2, total="1234.80",
                                    plain_ids=True, results=self.results_file).process.communicate()
-        balances = self.cluster.export_balances()
+        return self.cluster.export_balances()
+
+    def test_footer_whose_uncomputed_formula_states_a_unit_is_refused(self):
+        balances = self.pay_and_export_balances(self.write_with_cell("D5", '="Amounts in "&"EUR"'))
         with expect_known_failure("a footer's uncomputed formula is not checked for units"):
+            self.assertEqual(balances, self.initial_balances)
+
+    def test_title_whose_conditional_format_states_a_unit_is_refused(self):
+        style = DifferentialStyle(numFmt=NumberFormat(numFmtId=170, formatCode='@" in EUR"'))
+        rule = Rule(type="expression", formula=["TRUE"], dxf=style)
+        balances = self.pay_and_export_balances(
+            self.write_with_openpyxl(lambda sheet: sheet.conditional_formatting.add("A1", rule)))
+        with expect_known_failure("a title's conditional number format is not checked for units"):
+            self.assertEqual(balances, self.initial_balances)
+
+    def test_title_whose_later_format_section_states_a_unit_is_refused(self):
+        balances = self.pay_and_export_balances(self.write_with_cell("A1", 0, '0;0;"Amounts in EUR"'))
+        with expect_known_failure("only the first section of a title's number format is checked for units"):
             self.assertEqual(balances, self.initial_balances)
 
     def test_numbered_copy_has_no_rounded_amount_and_keeps_the_unit_of_a_title(self):

@@ -346,7 +346,7 @@ class Workbook::SheetReader : public XmlHandler {
     if (value_.empty()) return {};
     const std::string& label = get_cell_format().label;
     const bool lacks_label = *kind == CellKind::localized_date || *kind == CellKind::unsupported_format ||
-                             *kind == CellKind::hidden_decimals;
+                             *kind == CellKind::hidden_decimals || *kind == CellKind::uncomputed_formula;
     if (lacks_label && !label.empty()) {
       row_.format_labels[column_index_] = label;
       row_size_ += label.size();
