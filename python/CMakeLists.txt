@@ -14,6 +14,14 @@ set_target_properties(python_module PROPERTIES OUTPUT_NAME _native CXX_VISIBILIT
   LIBRARY_OUTPUT_DIRECTORY ${wheel_directory}/proofledger)
 
 set(metadata_directory ${wheel_directory}/proofledger-${PROJECT_VERSION}.dist-info)
+# `wheel pack` refuses the metadata of an earlier version.
+file(GLOB outdated_directories ${wheel_directory}/*.dist-info)
+list(REMOVE_ITEM outdated_directories ${metadata_directory})
+file(GLOB outdated_wheels ${CMAKE_CURRENT_BINARY_DIR}/*.whl)
+list(FILTER outdated_wheels EXCLUDE REGEX "-${PROJECT_VERSION}-")
+if(outdated_directories OR outdated_wheels)
+  file(REMOVE_RECURSE ${outdated_directories} ${outdated_wheels})
+endif()
 set(python_tag cp${Python_VERSION_MAJOR}${Python_VERSION_MINOR})
 set(wheel_tag ${python_tag}-${python_tag}-linux_${CMAKE_SYSTEM_PROCESSOR})
 file(CONFIGURE OUTPUT ${metadata_directory}/METADATA CONTENT "Metadata-Version: 2.1

@@ -7,6 +7,7 @@
 #include "backup/backup.hpp"
 #include "history/block_store.hpp"
 #include "net/host.hpp"
+#include "storage/segment_scan.hpp"
 #include "storage/stored_finality.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_batches.hpp"
@@ -95,6 +96,28 @@ TEST_F(CertifiedEndTest, BackupAwaitsTheBlockOfACertificate) {
     store_blocks(4, 4);
   });
   EXPECT_TRUE(back_up_source().is_complete());
+}
+
+TEST_F(CertifiedEndTest, BlockWhoseSyncHasNotEndedIsOmitted) {
+  finalize_blocks(3);
+  const auto offset_path = list_segment_files(file_system, source_directory / "blocks", ".offsets").at(1);
+  const uintmax_t size = std::filesystem::file_size(offset_path);
+  store_blocks(4, 4);
+  std::filesystem::resize_file(offset_path, size);
+  EXPECT_EQ(back_up_source().final_height, 3);
+  EXPECT_EQ(count_copied_blocks(), 3);
+}
+
+TEST_F(CertifiedEndTest, TailIsAwaitedWhileAHeaderPrecedesItsCertificate) {
+  const auto certificate_path = list_segment_files(file_system, source_directory / "headers", ".certificates").at(1);
+  const uintmax_t size = std::filesystem::file_size(certificate_path);
+  finalize_blocks(2);
+  std::filesystem::resize_file(certificate_path, size);
+  const std::jthread holder([&] {
+    std::this_thread::sleep_for(200ms);
+    finalize_blocks(3);
+  });
+  EXPECT_EQ(wait_for_final_log_end(source_directory).value_or(BlockLogEnd()).height, 3);
 }
 
 TEST_F(CertifiedEndTest, DroppedBlocksAreNotAwaited) {

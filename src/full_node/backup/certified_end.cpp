@@ -40,14 +40,20 @@ void visit_records(const fs::path& path, const Visitor& visit) {
   }
 }
 
-/// Returns the offset of each block in the block file `path`.
-std::map<BlockKey, uint64_t> read_block_offsets(const fs::path& path) {
+/// The synced part of a block file.
+struct ListedBlocks {
   std::map<BlockKey, uint64_t> offsets;
+  uint64_t committed_size = 0;
+};
+
+ListedBlocks read_listed_blocks(const fs::path& path) {
+  ListedBlocks listed;
   visit_records(get_offset_path(path), [&](const Record& record) {
     const OffsetRecord commit = decode<OffsetRecord>(record.payload).value_or(OffsetRecord());
-    for (const auto& [key, offset] : commit.blocks) offsets[key] = offset;
+    for (const auto& [key, offset] : commit.blocks) listed.offsets[key] = offset;
+    listed.committed_size = std::max(listed.committed_size, commit.committed_size);
   });
-  return offsets;
+  return listed;
 }
 
 /// The blocks from the final one on, at one moment. It reads the parent of a block only if that can matter.
@@ -57,7 +63,9 @@ class StoredTail {
     const std::map<Height, fs::path> paths = list_block_files(data_directory);
     for (const auto& [first_height, path] : paths | std::views::reverse) {
       const std::shared_ptr<const RecordLog> log = open_shared_log(path);
-      for (const auto& [key, offset] : read_block_offsets(path)) {
+      const ListedBlocks listed = read_listed_blocks(path);
+      file_sizes_[first_height] = listed.committed_size;
+      for (const auto& [key, offset] : listed.offsets) {
         if (log && key.height > final_height) blocks_[key] = {log, offset};
       }
       if (first_height <= final_height) break;
@@ -65,6 +73,8 @@ class StoredTail {
   }
 
   bool is_empty() const { return blocks_.empty(); }
+  /// Returns, by first height, where the blocks of this tail end in their files.
+  const std::map<Height, uint64_t>& get_file_sizes() const { return file_sizes_; }
 
   /// Returns the height of the highest descendant of `ancestor`, or its own.
   Height find_descendant_height(const BlockKey& ancestor) {
@@ -102,6 +112,7 @@ class StoredTail {
   }
 
   std::map<BlockKey, Entry> blocks_;
+  std::map<Height, uint64_t> file_sizes_;
 };
 
 StoredFinality scan_finality(const fs::path& data_directory) {
@@ -112,7 +123,7 @@ bool has_block_of_height(const fs::path& data_directory, Height height) {
   const std::map<Height, fs::path> paths = list_block_files(data_directory);
   const auto next = paths.upper_bound(height);
   if (next == paths.begin()) return height == 0;
-  const std::map<BlockKey, uint64_t> offsets = read_block_offsets(std::prev(next)->second);
+  const std::map<BlockKey, uint64_t> offsets = read_listed_blocks(std::prev(next)->second).offsets;
   return !offsets.empty() && offsets.rbegin()->first.height >= height;
 }
 
@@ -147,7 +158,12 @@ std::optional<BlockLogEnd> wait_for_final_log_end(const fs::path& data_directory
     std::error_code error;
     end.file_sizes[first_height] = fs::file_size(path, error);
   }
-  StoredTail tail(data_directory, scan_finality(data_directory).header_height);
+  // A scan can find a header without its certificate, and descendants are searched from the certificate.
+  const StoredFinality initial = scan_finality(data_directory);
+  StoredTail tail(data_directory,
+                  initial.certificate ? initial.certificate->vote.justify_tip.height : initial.header_height);
+  // A block that is still being synced is not awaited, so it counts as a later one.
+  for (const auto& [first_height, size] : tail.get_file_sizes()) end.file_sizes[first_height] = size;
   const auto deadline = std::chrono::steady_clock::now() + log_end_timeout;
   while (true) {
     const StoredFinality finality = scan_finality(data_directory);

@@ -1,0 +1,15 @@
+# The backup of a running holder ended with an uncertified block
+
+Found by the full test run: `test_backup_under_load_ends_at_a_certificate_and_retires_no_wallet` failed once, with blocks 1 to 8 and the certificate of 7.
+A recovery from such a backup can retire a wallet, or warn with `recipient_uncertain`.
+
+**Cause.** Two races give that result; the files did not show which one it was.
+
+- Since 0.3.0, the end of the log was the size of the block file, but the awaited blocks were those of the offset file. A block gets its offset only after its sync. One that was being synced was thus neither awaited nor cut off.
+- Since the backup awaits only descendants of the final block, it listed the tail above the last *header*, and searched it from the last *certificate*. If a scan found a header without its certificate, the search ended at once.
+
+**Fix.** The end of a file is the committed size of the same offset records that list the tail, and the tail starts at the certificate.
+
+**Tests.** `CertifiedEndTest.BlockWhoseSyncHasNotEndedIsOmitted` and `TailIsAwaitedWhileAHeaderPrecedesItsCertificate`. Both failed without the fix.
+
+**Cost.** None.
