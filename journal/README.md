@@ -222,6 +222,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [independent-check-of-0.3](reviews/independent-check-of-0.3.md): Independent check of version 0.3
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
 - [kept-payments-and-replica-import](reviews/kept-payments-and-replica-import.md): Review of the rule for kept payments, and of the tests that changed with it
+- [last-fixes-of-testers](reviews/last-fixes-of-testers.md): The testers' own fixes
 - [limits-tokens-and-reports](reviews/limits-tokens-and-reports.md): Check of the fixes for limits, sealed registries and members' reports
 - [mutations-seeds-and-parsers](reviews/mutations-seeds-and-parsers.md): Mutations, long simulations, changed tests and parsers before version 0.3
 - [object-store-fixes](reviews/object-store-fixes.md): Review of the fixes to backups and object stores
@@ -292,6 +293,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [backup-of-emptied-directory](bugs/backup/backup-of-emptied-directory.md): A backup succeeded although its source was emptied meanwhile
 - [backup-of-unreadable-pruned-height](bugs/backup/backup-of-unreadable-pruned-height.md): An unreadable `pruned-height` failed a whole backup
 - [backup-unrepaired-damage](bugs/backup/backup-unrepaired-damage.md): Damage failed a backup, or kept it incomplete for good
+- [block-in-sync-ends-backup](bugs/backup/block-in-sync-ends-backup.md): The backup of a running holder ended with an uncertified block
 - [complete-backup-of-unknown-role](bugs/backup/complete-backup-of-unknown-role.md): A holder's backup with only headers was complete
 - [complete-backup-of-unmounted-volumes](bugs/backup/complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
 - [complete-backup-without-certificates](bugs/backup/complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete
@@ -705,6 +707,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [two-candidate-columns](bugs/payouts/two-candidate-columns.md): The wrong of two columns was paid
 - [uncomputed-formula-read-as-zero](bugs/payouts/uncomputed-formula-read-as-zero.md): A formula that was never computed was read as 0 or as empty
 - [unit-hidden-in-title-cell](bugs/payouts/unit-hidden-in-title-cell.md): A title's formula or number format hid its unit
+- [unit-in-format-of-uncomputed-total](bugs/payouts/unit-in-format-of-uncomputed-total.md): A total's number format hid its unit if the formula was uncomputed
 - [unit-in-numbers-and-column-names](bugs/payouts/unit-in-numbers-and-column-names.md): Numeric scales and programmers' column names passed the check of units
 - [valid-tables-refused-or-slow](bugs/payouts/valid-tables-refused-or-slow.md): A reference with bars broke its results, an empty column name was refused, and a small workbook took 12 s
 

@@ -13,7 +13,7 @@
 **Tests.** `ForeignChainTest`, `FinalityTest.CertificateThatConflictsWithAFinalHeaderIsRefused`, `test_rehearsal.py`, and the two tests of `test_lost_chain.py` that were expected to fail.
 
 **Cost.** No format or message between members changes. A prover or replica enters an epoch with the report of the (f + 1)-th holder instead of the first. A holder or prover that no member accepts any more needs f + 1 bootstrap links instead of one.
-If at most f holders have kept a hand-over and the others are restored from earlier backups, those wait for a `recovery draft`.
+If at most f holders have kept a hand-over and the others are restored from earlier backups, those wait for 15 s.
 
 **Still open,** each with an expected failure:
 

@@ -22,7 +22,11 @@ The first version counted only final headers as the node's own evidence. `Remove
 Cached headers did not help, because a restarted holder has not computed that header. So a block on the holder's executed chain counts, by its ordering id.
 
 Seed 36 of the random scenarios then halted: four of five holders were erased after a hand-over, and only one could report it. That had needed no operator before.
-So a holder without any certificate also counts the connected holders that have none, and follows a survivor with which they are a release quorum. Holders that were restored from a backup still wait for a survey.
+So a holder without any certificate also counts the connected holders that have none, and follows a survivor with which they are a release quorum.
+
+The full test run then failed `ChainHaltsUntilOneCurrentDiskReturns`: three holders restored from before a hand-over never followed the one current disk. Requiring a `recovery draft` would have broken the documented procedure.
+So a holder that has seen no running chain since its start, and no new final block while a candidate waited for 15 s, counts its connected holders in the same way. A chain that can resume by itself does so sooner.
+The price is `adoption_two_restarts`: if a restarted chain stays halted for another reason, a copy's holder with a member's key and a hand-over above the final height can move it.
 
 The transport's two new operations are in `BootstrapLink`, since only a transport that dials endpoints has them.
 

@@ -30,6 +30,12 @@ that compile for three to six minutes while the other cores are idle.
 | Those three builds one after another | 521 s, beside the other stages, mostly in the two serial tails. They now run concurrently; that gain was not measured alone. |
 | Fewer simulation tests under `asan` | Rejected: that stage alone found the first fault below. |
 
+## Simulations in the background
+
+A run took 49 minutes, mostly because the sanitized simulations started only after the tests with real processes, which leave most cores idle.
+The first option above is safe for simulations alone: they assert virtual time, so their timeout can count CPU time. They now run at idle priority, as `simulation` and `asan-simulation`.
+ASan records two frames for each allocation there; with one, leak detection fails. The longest cluster tests start first, and ten run at a time instead of eight. That stage went from 729 to 586 s, in one run each on a shared machine.
+
 ## What the first full run found
 
 - The simulator's pruning check indexed the genesis membership with the slot of a holder that had joined later. The

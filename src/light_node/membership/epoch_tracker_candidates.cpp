@@ -4,6 +4,13 @@
 #include "membership/handover_conflict.hpp"
 
 namespace proofledger {
+namespace {
+
+/// A holder counts its chain as halted once nothing has become final for this long, while a candidate has waited.
+constexpr Duration halt_duration_min = 15s;
+constexpr uint64_t halted_tick_count_min = 30;
+
+}  // namespace
 
 // After a restore, one node may have the only copy of a later epoch, and the draft must learn of it. If a holder has
 // led the draft to that epoch already, the survey may have a key that only the candidate authorizes.
@@ -95,9 +102,20 @@ void EpochTracker::update_candidates() {
 bool EpochTracker::update_candidate(const HandoverCandidates::Candidate& candidate) {
   const std::vector<Handover>& handovers = candidate.handovers;
   if (!accept_unrefuted_handover(candidate.senders, handovers.front())) return false;
+  std::set<PublicKey> following_keys = list_empty_holder_keys();
+  // Holders that were restored from before the hand-over cannot resume without it. Any other chain runs again sooner.
+  if (dependencies_.role == NodeRole::producer && dependencies_.is_chain_running && !dependencies_.is_chain_running() &&
+      running_epoch_ == stored_epoch_ && candidate.tick_count >= halted_tick_count_min &&
+      dependencies_.runtime.scheduler.get_time() >= progress_time_ + halt_duration_min) {
+    following_keys.insert(dependencies_.identity_key);
+    for (const auto& [peer, state] : peers_) {
+      if (peer.role == NodeRole::producer && state.epoch == stored_epoch_ && chain_->is_member(peer))
+        following_keys.insert(chain_->get_identity_key(peer));
+    }
+  }
   const size_t reported_count = is_source_trusted(candidate.senders)
                                     ? handovers.size()
-                                    : candidates_.count_reported_handovers(candidate, list_empty_holder_keys());
+                                    : candidates_.count_reported_handovers(candidate, following_keys);
   const Result<size_t> own_count = count_own_handovers(handovers);
   if (!own_count) {
     for (const NodeId sender : candidate.senders) reject_batch(sender, own_count.error());
