@@ -59,11 +59,11 @@ hidden byte is_handover_current, is_disk_consistent, is_progress_possible, is_su
 
 /* Every holder that has the hand-over reports it, which is the adversary's best schedule for an adoption. */
 #define COUNT_REPORTS(kind) (COUNT_HOLDERS(handover, == kind) + (kind == FOREIGN) * (1 + IS_SET(SECOND_STRANGER)))
-/* Erased or halted holders follow a survivor with which they are a release quorum. The wait of the latter is omitted. */
-#define IS_HALTED(node) (!node.is_running && node.handover == NONE)
+/* Erased holders follow a survivor with which they are a release quorum. */
+#define IS_EMPTY(node) (!node.is_running && node.final_height == 0 && node.handover == NONE)
 #define FOLLOWS_SURVIVOR(node, kind) \
-  (receiver < HOLDER_COUNT && IS_HALTED(node) && COUNT_REPORTS(kind) != 0 && \
-   IS_HALTED(nodes[0]) + IS_HALTED(nodes[1]) + IS_HALTED(nodes[2]) + COUNT_REPORTS(kind) >= RELEASE_COUNT)
+  (receiver < HOLDER_COUNT && IS_EMPTY(node) && COUNT_REPORTS(kind) != 0 && \
+   IS_EMPTY(nodes[0]) + IS_EMPTY(nodes[1]) + IS_EMPTY(nodes[2]) + COUNT_REPORTS(kind) >= RELEASE_COUNT)
 #define ACCEPTS(node, kind) \
   ((!CONFLICTS(node, kind) || IS_SET(NO_HASH_CHECK)) && \
    (IS_FINAL(node, kind) || COUNT_REPORTS(kind) > (IS_SET(NO_REPORT_QUORUM) -> 0 : FAULTY_COUNT) || IS_UPSTREAM || \

@@ -9,6 +9,7 @@
 #include "net/host.hpp"
 #include "storage/segment_scan.hpp"
 #include "storage/stored_finality.hpp"
+#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_batches.hpp"
 
@@ -106,6 +107,16 @@ TEST_F(CertifiedEndTest, BlockWhoseSyncHasNotEndedIsOmitted) {
   std::filesystem::resize_file(offset_path, size);
   EXPECT_EQ(back_up_source().final_height, 3);
   EXPECT_EQ(count_copied_blocks(), 3);
+}
+
+TEST_F(CertifiedEndTest, LaterBlockThatWasStoredBeforeAFinalOneIsRemoved) {
+  finalize_blocks(3);
+  const BlockLogEnd end = wait_for_final_log_end(source_directory).value();
+  store_blocks(5, 5);
+  store_blocks(4, 4);
+  remove_later_blocks(source_directory, end, 4);
+  const size_t block_count = open_blocks(source_directory)->list_blocks(1).size();
+  expect_known_failure("only a suffix of the log is cut off", [&] { EXPECT_EQ(block_count, 4); });
 }
 
 TEST_F(CertifiedEndTest, TailIsAwaitedWhileAHeaderPrecedesItsCertificate) {

@@ -13,3 +13,6 @@ A recovery from such a backup can retire a wallet, or warn with `recipient_uncer
 **Tests.** `CertifiedEndTest.BlockWhoseSyncHasNotEndedIsOmitted` and `TailIsAwaitedWhileAHeaderPrecedesItsCertificate`. Both failed without the fix.
 
 **Cost.** None.
+
+**Still open.** A model tester then found a third cause: a holder can store block N + 1 before block N, and only a suffix of the log is cut off. That left an uncertified block in 6 of 687 backups at a block interval of 1 ms,
+and in none of 353 at the default. No fix was tried. `LaterBlockThatWasStoredBeforeAFinalOneIsRemoved` is expected to fail.

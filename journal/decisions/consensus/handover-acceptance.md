@@ -25,8 +25,11 @@ Seed 36 of the random scenarios then halted: four of five holders were erased af
 So a holder without any certificate also counts the connected holders that have none, and follows a survivor with which they are a release quorum.
 
 The full test run then failed `ChainHaltsUntilOneCurrentDiskReturns`: three holders restored from before a hand-over never followed the one current disk. Requiring a `recovery draft` would have broken the documented procedure.
-So a holder that has seen no running chain since its start, and no new final block while a candidate waited for 15 s, counts its connected holders in the same way. A chain that can resume by itself does so sooner.
-The price is `adoption_two_restarts`: if a restarted chain stays halted for another reason, a copy's holder with a member's key and a hand-over above the final height can move it.
+So a holder that has seen no running chain since its start, and no new final block while a candidate waited for 15 s, counts its connected holders in the same way.
+
+A model tester broke that at once. With a third of the validators down, one restarted holder followed a copy's holder after 15 s, and all five aborted. The code had counted running peers as halted; the model had not, and so missed it.
+No message says whether a peer has seen a running chain. So the rule now also requires that every connected validator and aggregator is in a later epoch, which is what halts a restored chain.
+`RestartedHolderOfAHaltedChainDoesNotTakeTheHandoverOfOneHolder` failed without that condition. The model does not have this rule. If one validator stays in the old epoch, the holders need a `recovery draft`.
 
 The transport's two new operations are in `BootstrapLink`, since only a transport that dials endpoints has them.
 

@@ -103,9 +103,16 @@ bool EpochTracker::update_candidate(const HandoverCandidates::Candidate& candida
   const std::vector<Handover>& handovers = candidate.handovers;
   if (!accept_unrefuted_handover(candidate.senders, handovers.front())) return false;
   std::set<PublicKey> following_keys = list_empty_holder_keys();
-  // Holders that were restored from before the hand-over cannot resume without it. Any other chain runs again sooner.
+  // Holders that were restored from before a hand-over cannot resume without it, because the validators have left
+  // their epoch. A chain that is halted for another reason still has validators in it.
+  std::set<Epoch> voter_epochs;
+  for (const auto& [peer, state] : peers_) {
+    const bool carries_votes = peer.role == NodeRole::validator || peer.role == NodeRole::aggregator;
+    if (carries_votes && state.epoch) voter_epochs.insert(*state.epoch);
+  }
+  const bool have_validators_left = !voter_epochs.empty() && *voter_epochs.begin() > stored_epoch_;
   if (dependencies_.role == NodeRole::producer && dependencies_.is_chain_running && !dependencies_.is_chain_running() &&
-      running_epoch_ == stored_epoch_ && candidate.tick_count >= halted_tick_count_min &&
+      have_validators_left && running_epoch_ == stored_epoch_ && candidate.tick_count >= halted_tick_count_min &&
       dependencies_.runtime.scheduler.get_time() >= progress_time_ + halt_duration_min) {
     following_keys.insert(dependencies_.identity_key);
     for (const auto& [peer, state] : peers_) {

@@ -87,6 +87,18 @@ TEST_P(ForeignChainTest, ErasedHolderDoesNotTakeTheHandoverOfOneHolder) {
   expect_first_epoch();
 }
 
+TEST_P(ForeignChainTest, RestartedHolderOfAHaltedChainDoesNotTakeTheHandoverOfOneHolder) {
+  cluster.stop_load();
+  for (uint32_t index = 0; index < 3; ++index) get_validator(index).host.crash();
+  ClusterMember& holder = cluster.get_member(make_producer_id(0));
+  holder.restart();
+  cluster.run_for(2s);
+  send_handover(make_producer_id(3), holder.get_id());
+  cluster.run_for(20s);
+  for (uint32_t index = 0; index < 3; ++index) get_validator(index).restart();
+  expect_first_epoch();
+}
+
 TEST_P(ForeignChainTest, CandidateDoesNotDelayTheChainsOwnHandover) {
   for (uint32_t index = 0; index < 3; ++index) send_handover(bootstrap_peer, make_producer_id(index));
   send_handover(make_producer_id(3), make_prover_id(0));
