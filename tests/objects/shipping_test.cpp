@@ -88,8 +88,11 @@ TEST_F(ShippingTest, BlocksAfterALostOneAreShipped) {
   ASSERT_TRUE(holder.ship_all_blocks(shipper));
   holder.header_store->append(chain.make_finality_proof(make_test_headers(holder.header_store->get_last_header(), 1)));
   holder.append_blocks(10);
-  for (int attempt = 0; attempt < 3; ++attempt) std::ignore = shipper.ship_next_blocks(holder.get_height(), {});
-  const bool is_shipped = get_store().objects.contains(keys.get_block_key(holder.get_key(holder.get_height())));
+  Result<Height> shipped_height = 0;
+  for (int attempt = 0; attempt < 3; ++attempt) shipped_height = shipper.ship_next_blocks(holder.get_height(), {});
+  // A step uploads its blocks concurrently, so one that fails can still leave the object of the last.
+  const bool is_shipped = shipped_height.value_or(0) == holder.get_height() &&
+                          get_store().objects.contains(keys.get_block_key(holder.get_key(holder.get_height())));
   expect_known_failure("shipping stops at a block that every holder has lost", [&] { EXPECT_TRUE(is_shipped); });
 }
 
