@@ -93,7 +93,7 @@ def list_cpp_steps(existing_names: list[str], selection: Selection) -> Iterator[
 def list_changed_cluster_test_steps(existing_names: list[str]) -> Iterator[Step]:
     build_command = ["scripts/build.sh", "release", "programs", "sign_transactions", "python_package"]
     if names := filter_names(existing_names, "tests/cluster/test_*.py"):
-        yield make_step("cluster", join_names(names), build_command,
+        yield make_step("cluster", join_names(names), build_command, ["scripts/build-previous-release.sh"],
                         make_ctest_command("tests/cluster", "-R", rf"^cluster\.({join_names(names, '|')})$"))
     if names := filter_names(existing_names, "sdk/test/cluster/*.test.ts"):
         yield make_step("cluster", f"SDK {join_names(names)}", build_command, ["npm", "--prefix=sdk", "run", "build"],

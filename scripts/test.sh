@@ -90,7 +90,10 @@ run_stage() {
     asan-simulation) scripts/build.sh asan test_programs && run_simulations asan ;;
     prebuild) build_sanitized_programs ;;
     model) spec/check.sh ;;
-    cluster) scripts/build.sh release programs sign_transactions python_package && run_ctest release . --label-regex cluster ;;
+    cluster)
+      scripts/build.sh release programs sign_transactions python_package && scripts/build-previous-release.sh &&
+        run_ctest release . --label-regex cluster
+      ;;
     fuzz) scripts/fuzz.sh ;;
     checker) npm --prefix checker run --silent build && scripts/lint.sh checker && npm --prefix checker test ;;
     sdk) npm --prefix sdk run --silent build && scripts/lint.sh sdk && npm --prefix sdk test ;;

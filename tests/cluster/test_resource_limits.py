@@ -16,7 +16,7 @@ from test_bad_input import CLIENT_FRAME, HELLO_FRAME, PROTOCOL_VERSION, encode_f
 
 MIB = 1 << 20
 CONSENSUS_FRAME = 0
-NODE_PROTOCOL_VERSION = 6
+NODE_PROTOCOL_VERSION = 7
 KEEPALIVE = encode_frame(0x81, b"")
 # Above each limit of 1,024 connections.
 CONNECTION_COUNT = 1500

@@ -28,6 +28,10 @@ class UpgradeTestCase(MembershipTestCase):
         """Installs `release` on all other nodes, and waits until each holder has their reports."""
         names = [name for name in self.list_names(None) if name not in excluded_names]
         self.install_release(names, release, directory)
+        self.wait_until_reported(names, release)
+        return names
+
+    def wait_until_reported(self, names, release):
         for holder in self.cluster.list_nodes("producer") + self.cluster.list_nodes("archive"):
             def has_all_reports():
                 members = self.cluster.fetch_json(holder["name"], "/v1/members")
@@ -35,7 +39,6 @@ class UpgradeTestCase(MembershipTestCase):
                            if member["name"] in names)
 
             wait_until(f"{holder['name']} has all reports of release {release}", has_all_reports)
-        return names
 
     def find_status(self, name):
         """Returns an empty status while the node switches."""

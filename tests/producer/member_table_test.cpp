@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "producer/member_format.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -82,13 +81,6 @@ TEST_F(MemberTableTest, OnlyALaterReportReplacesOne) {
   EXPECT_FALSE(table.is_report_new(chain, make_report(1000)));
   EXPECT_FALSE(table.is_report_new(chain, make_report(2000)));
   EXPECT_TRUE(table.is_report_new(chain, make_report(2001)));
-}
-
-// A member of version 0.3.0 does not sign again above the report that a holder returns.
-TEST_F(MemberTableTest, ReportOfAnEarlierVersionFollowsACorrectedClock) {
-  table.set_report(chain, make_report(7'200'000));
-  const bool is_new = table.is_report_new(chain, make_report(1000));
-  expect_known_failure("the report of the fast clock stays", [&] { EXPECT_TRUE(is_new); });
 }
 
 TEST_F(MemberTableTest, OfflineStakeIsNotReadyEvenInAHalt) {

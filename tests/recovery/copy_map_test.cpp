@@ -5,13 +5,9 @@
 namespace proofledger {
 namespace {
 
-/// Returns what the other holders derive from the status of a holder that serves the heights 1 to 2,000.
+/// Returns the holding of a holder that serves the heights 1 to 2,000.
 Holding make_holding(const OffloadClaim& offload) {
-  HolderStatus status;
-  status.history.stored_ranges = {{1, 2001}};
-  add_offload_claim(status.history.stored_ranges, offload);
-  EXPECT_EQ(get_held_heights(status), HeightSet(HeightInterval(1, 2001)));
-  return {get_held_heights(status), get_offload_claim(status)};
+  return {HeightSet(HeightInterval(1, 2001)), offload};
 }
 
 ptrdiff_t count_copies(const std::vector<Holding>& holdings, Height height) {

@@ -36,6 +36,13 @@ constexpr HistoryState get_last_enumerator(HistoryState) {
 
 inline constexpr size_t stored_range_count_max = 1024;
 
+/// The claimed blocks that a holder serves from object stores, and that are no copies of its own.
+struct OffloadClaim {
+  Height height = 0;
+  /// Of the failure domains whose stores deliver them.
+  uint64_t copy_count = 0;
+};
+
 struct HistoryClaim {
   HistoryState state = HistoryState::catching_up;
   Height finalized_height = 0;
@@ -48,6 +55,7 @@ struct HistoryClaim {
   HeightRange unprovable_range;
   /// The sender has a retention limit, and the membership has enough archives for it.
   bool can_prune = false;
+  OffloadClaim offload;
 };
 
 /// The heartbeat that every holder sends to every other.

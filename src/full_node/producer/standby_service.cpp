@@ -26,7 +26,8 @@ bool StandbyService::handle_request(const HttpRequest& request, const HttpRespon
     const unsigned refusal_status = status.error().code == "governance_unauthorized" ? 403 : 409;
     respond(make_problem_response(is_malformed ? 400 : refusal_status, status.error(), false));
   } else {
-    respond({.body = boost::json::serialize(boost::json::object{{"ready", is_standby_ready()}})});
+    // The activation of this program's own release needs no standby.
+    respond({.body = boost::json::serialize(boost::json::object{{"ready", !feeder_ || is_standby_ready()}})});
   }
   return true;
 }
@@ -41,6 +42,10 @@ Status StandbyService::start_standby(std::string_view request_body) {
   const ReleaseNumber release = change->delta.release.value_or(chain->membership.release);
   if (release <= chain->membership.release) return make_error("release_invalid", "the change activates no release");
   if (feeder_ && change->delta == delta_) return {};
+  if (release == get_own_release()) {
+    stop_standby();
+    return {};
+  }
   if (failure_) return tl::unexpected(*std::exchange(failure_, std::nullopt));
   const std::optional<Status> check = dependencies_.releases.get_installed().poll_check(release);
   if (!check) return make_error("not_ready", "the check of release {} is running", format_release(release));

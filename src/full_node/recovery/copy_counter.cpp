@@ -41,7 +41,7 @@ void CopyCounter::handle_report(const CustodyChecker::Report& report, uint64_t c
   ++sample_count_;
   const Height height = report.own.stored_heights.front();
   const auto is_local = [&](uint32_t index) {
-    return height > get_offload_claim(context_.holder.peers.get_status(index)).height;
+    return height > context_.holder.peers.get_status(index).history.offload.height;
   };
   const uint64_t local_count =
       std::ranges::count_if(report.passed_holders, is_local) + (is_local(context_.holder.self_index) ? 1 : 0);

@@ -4,18 +4,6 @@
 
 namespace proofledger {
 
-void add_offload_claim(std::vector<HeightRange>& stored_ranges, const OffloadClaim& claim) {
-  if (claim.height < block_copy_count_min) return;
-  if (stored_ranges.size() == stored_range_count_max) stored_ranges.pop_back();
-  stored_ranges.push_back({claim.height + 1, std::min<uint64_t>(claim.copy_count, block_copy_count_min)});
-}
-
-OffloadClaim get_offload_claim(const HolderStatus& status) {
-  const std::vector<HeightRange>& ranges = status.history.stored_ranges;
-  if (ranges.empty() || ranges.back().begin <= ranges.back().end) return {};
-  return {ranges.back().begin - 1, ranges.back().end};
-}
-
 std::vector<HeightSet> list_independent_copies(std::span<const Holding> holdings) {
   std::vector<HeightSet> copies;
   for (const Holding& holding : holdings) copies.push_back(holding.get_local_heights());

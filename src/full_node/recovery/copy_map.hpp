@@ -9,18 +9,6 @@ namespace proofledger {
 using HeightInterval = boost::icl::right_open_interval<Height>;
 using HeightSet = boost::icl::interval_set<Height, std::less, HeightInterval>;
 
-/// The claimed blocks that a holder serves from object stores, and that are no copies of its own.
-struct OffloadClaim {
-  Height height = 0;
-  /// Of the failure domains whose stores deliver them.
-  uint64_t copy_count = 0;
-};
-
-/// Appends `claim` to HistoryClaim::stored_ranges as an empty range, {height + 1, copy_count}, which version 0.3.0
-/// ignores.
-void add_offload_claim(std::vector<HeightRange>& stored_ranges, const OffloadClaim& claim);
-OffloadClaim get_offload_claim(const HolderStatus& status);
-
 /// The blocks that one holder serves.
 struct Holding {
   HeightSet heights;

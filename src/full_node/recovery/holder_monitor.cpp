@@ -107,7 +107,7 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
     }
     if (status.history.is_sharding) heights -= context_.shards.list_unassigned_heights(index, final_height);
     pruned_height = std::max({pruned_height, status.pruned_height, assumed_pruned_height});
-    const Holding& holding = remaining_holdings.emplace_back(std::move(heights), get_offload_claim(status));
+    const Holding& holding = remaining_holdings.emplace_back(std::move(heights), status.history.offload);
     // As in the custody check before pruning, an offloaded block counts only with all its copies.
     holdings_by_domain[next.failure_domain] +=
         holding.offload.copy_count >= block_copy_count_min ? holding.heights : holding.get_local_heights();
@@ -173,7 +173,7 @@ std::vector<Holding> HolderMonitor::list_live_holdings() const {
   std::vector<Holding> holdings;
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
     if (context_.get_holder(index).is_vacant() || !peers.is_live(index)) continue;
-    holdings.push_back({get_held_heights(peers.get_status(index)), get_offload_claim(peers.get_status(index))});
+    holdings.push_back({get_held_heights(peers.get_status(index)), peers.get_status(index).history.offload});
   }
   return holdings;
 }

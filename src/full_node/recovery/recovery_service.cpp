@@ -125,11 +125,14 @@ HistoryState RecoveryService::get_history_state() const {
 }
 
 HistoryClaim RecoveryService::get_history_claim() const {
-  std::vector<HeightRange> stored_ranges = inventory_.list_stored_ranges();
-  if (const Height height = context_.block_store.get_offloaded_height(); height != 0)
-    add_offload_claim(stored_ranges, {height, count_offloaded_copies_()});
-  return {get_history_state(),   context_.pipeline.get_finalized_height(), std::move(stored_ranges),
-          sharder_.is_enabled(), inventory_.get_unprovable_range(),        pruner_.can_prune()};
+  const Height offloaded_height = context_.block_store.get_offloaded_height();
+  return {.state = get_history_state(),
+          .finalized_height = context_.pipeline.get_finalized_height(),
+          .stored_ranges = inventory_.list_stored_ranges(),
+          .is_sharding = sharder_.is_enabled(),
+          .unprovable_range = inventory_.get_unprovable_range(),
+          .can_prune = pruner_.can_prune(),
+          .offload = {offloaded_height, offloaded_height == 0 ? 0 : count_offloaded_copies_()}};
 }
 
 Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) {

@@ -10,7 +10,7 @@ namespace proofledger {
 /// That of a link with a client, and of a bootstrap link.
 inline constexpr uint32_t protocol_version = 2;
 /// That of a link between members. It can rise without an upgrade of the clients.
-inline constexpr uint32_t node_protocol_version = 6;
+inline constexpr uint32_t node_protocol_version = 7;
 
 constexpr uint32_t get_protocol_version(NodeRole self_role, NodeRole peer_role) {
   return is_member_role(self_role) && is_member_role(peer_role) ? node_protocol_version : protocol_version;

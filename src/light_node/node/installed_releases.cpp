@@ -45,8 +45,18 @@ std::vector<std::string> InstalledReleases::make_arguments(ReleaseNumber release
   return {get_program_path(release), "--config", config_file_, "--releases-directory", directory_};
 }
 
+bool InstalledReleases::try_run_release(ReleaseNumber release) {
+  replaced_release_.reset();
+  if (release >= get_own_release()) return release == get_own_release();
+  if (const Status check = wait_for_check(release); !check && check.error().code == "release_missing") {
+    replaced_release_ = release;
+  }
+  return replaced_release_.has_value();
+}
+
 void InstalledReleases::update_checks() {
   results_.clear();
+  if (replaced_release_) results_.emplace(get_own_release(), Status());
   std::error_code error;
   for (fs::directory_iterator entry(directory_, error); entry != fs::directory_iterator(); entry.increment(error)) {
     const auto release = parse_release(entry->path().filename().string());

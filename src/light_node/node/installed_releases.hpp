@@ -23,6 +23,12 @@ class InstalledReleases {
   /// Sets the files that the configuration names, and that a check reads.
   void set_input_files(std::vector<std::filesystem::path> paths) { input_files_ = std::move(paths); }
 
+  /// Returns true if this program runs an epoch of `release`, and if so records that. Stored data must open with this
+  /// program alone, so it also runs an earlier release that is not installed.
+  bool try_run_release(ReleaseNumber release);
+  /// Returns the release that this program runs in place of its missing one.
+  const std::optional<ReleaseNumber>& get_replaced_release() const { return replaced_release_; }
+
   /// Starts and collects the checks of all releases later than this program's. Waits for none.
   void update_checks();
   /// Likewise for any one release. Returns nothing while its check runs, or "release_missing" or "release_failed".
@@ -58,6 +64,7 @@ class InstalledReleases {
   std::vector<std::filesystem::path> input_files_;
   std::map<ReleaseNumber, Check> checks_;
   std::map<ReleaseNumber, Status> results_;
+  std::optional<ReleaseNumber> replaced_release_;
 };
 
 }  // namespace proofledger

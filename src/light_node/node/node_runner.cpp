@@ -340,7 +340,7 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
       config.producer_endpoints = environment.config.producer_endpoints;
     }
     DaemonDefinition selected = *slot || !is_member ? definition : make_admission_definition(definition.role);
-    if (release != get_own_release()) {
+    if (!environment.releases.get_installed().try_run_release(release)) {
       config.listen_address.clear();
       selected = make_release_wait_definition(definition);
     }

@@ -21,6 +21,12 @@ ReleaseMonitor::ReleaseMonitor(const Runtime& runtime, const NodeEnvironment& en
                 .key_seed = environment.key_seed,
                 .on_reports = node.on_member_reports}) {
   runtime.scheduler.schedule_periodic(update_interval, [this] { update_releases(); });
+  if (const std::optional<ReleaseNumber>& release = installed_.get_replaced_release()) {
+    logger_.warn(
+        "the stored epoch names release {0}, which is not installed, so version {1} runs it and links with no member "
+        "of release {0}. Install release {0} if the others run it; otherwise activate release {2}",
+        format_release(*release), get_version(), format_release(get_own_release()));
+  }
 }
 
 void ReleaseMonitor::update_releases() {

@@ -62,7 +62,7 @@ Status install_cluster_releases(const Cluster& cluster, NodeId node, ReleaseNumb
         ++link_counts[*release][fs::canonical(entry.path())];
     }
   }
-  if (active_release != get_own_release() && !link_counts.contains(active_release)) {
+  if (active_release > get_own_release() && !link_counts.contains(active_release)) {
     return make_error("release_missing", "no node has the {} of the active release {}; run `cluster install` first",
                       get_role_name(node.role), format_release(active_release));
   }
