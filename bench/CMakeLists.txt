@@ -15,6 +15,10 @@ target_link_libraries(history_benchmark PRIVATE proofledger_queries test_support
 add_executable(id_store_benchmark id_store_benchmark.cpp)
 target_link_libraries(id_store_benchmark PRIVATE allocator proofledger_ids proofledger_net CLI11::CLI11)
 
+add_executable(snapshot_benchmark snapshot_benchmark.cpp)
+target_link_libraries(snapshot_benchmark PRIVATE allocator proofledger_bench proofledger_history proofledger_net
+                                                 test_support CLI11::CLI11)
+
 add_executable(storage_benchmark storage_benchmark.cpp)
 target_link_libraries(storage_benchmark PRIVATE proofledger_history proofledger_net)
 

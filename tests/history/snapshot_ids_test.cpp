@@ -87,6 +87,35 @@ TEST_F(SnapshotIdsTest, RetainedSnapshotsKeepTheirPages) {
   EXPECT_LT(list_id_page_files(disk, snapshot_directory).size(), 10);
 }
 
+// The ids take several batches of chunks, and the last batch also reads chunks of accounts.
+TEST_F(SnapshotIdsTest, ParallelLoadStopsAtTheAccountsAndVerifiesEveryPage) {
+  constexpr uint32_t account_count = 120'000;
+  const auto make_entries = [](uint64_t account_id) { return IdEntries{{.states = {{account_id + 1, 0}}}}; };
+  const auto path = get_snapshot_path(snapshot_directory, 1);
+  const auto writer = SnapshotWriter::create(
+      disk, path, {.height = 1, .account_count = account_count, .id_entry_count = account_count}, {7});
+  IdPageWriter pages(disk, snapshot_directory, 7);
+  for (AccountId account_id = 0; account_id < account_count; ++account_id) {
+    StoredBucket bucket{.account_id = account_id, .buffer = make_entries(account_id)};
+    if (account_id % 100 == 99) {
+      bucket.page = {describe_bucket(bucket.buffer).value(), 7, pages.append_page(bucket.buffer), 1};
+      bucket.buffer.clear();
+    }
+    writer->append_id_bucket(bucket);
+  }
+  pages.commit();
+  writer->append_accounts(std::vector(account_count, Account()));
+  writer->commit();
+
+  EXPECT_EQ(verify_snapshot(disk, 1), "ok");
+  const IdTries tries = load_ids(disk, 1).value();
+  for (AccountId account_id = 0; account_id < account_count; ++account_id) {
+    ASSERT_EQ(get_id_root_hash(tries.get_root(account_id)), hash_id_subtree(make_entries(account_id)));
+  }
+  disk.flip_bit(get_id_page_file_path(snapshot_directory, 7), 8 * compute_id_page_size(1) * (account_count / 100 - 1));
+  EXPECT_EQ(verify_snapshot(disk, 1), "corrupt");
+}
+
 TEST_F(SnapshotIdsTest, LoadedStoreContinues) {
   write_one_snapshot(3000);
   disk.lose_power(PowerLossMode::drop_all);

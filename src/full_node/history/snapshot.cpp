@@ -23,6 +23,8 @@ static_assert(snapshot_record_size_max <= RecordLog::payload_size_max);
 constexpr uint64_t unsynced_size_max = uint64_t{8} << 20;
 /// 4 MB of a file, or about 2 ms of a consumer.
 constexpr size_t batch_chunk_count = 16;
+/// The writer evicts a snapshot from the page cache, and the kernel's read-ahead keeps too few reads in flight.
+constexpr uint64_t prefetch_size = uint64_t{16} << 20;
 /// Fewer accounts load in under a millisecond.
 constexpr uint32_t parallel_account_count_min = 8192;
 
@@ -143,11 +145,16 @@ std::optional<std::vector<uint64_t>> list_used_page_files(FileSystem& file_syste
 
 bool decode_snapshot_chunk(ByteSpan chunk, size_t count_max, std::vector<Account>& accounts) {
   Reader reader(chunk);
-  accounts.clear();
-  while (reader.get_remaining_size() != 0 && accounts.size() < count_max) reader.read(accounts.emplace_back());
-  return reader.finish().has_value() && !accounts.empty() && std::ranges::all_of(accounts, [](const Account& account) {
-           return validate_complete_account(account).has_value();
-         });
+  // The elements are reused, and each is validated while it is in the CPU cache.
+  size_t count = 0;
+  while (reader.get_remaining_size() != 0 && count < count_max) {
+    Account& account = count < accounts.size() ? accounts[count] : accounts.emplace_back();
+    ++count;
+    reader.read(account);
+    if (reader.has_failed() || !validate_complete_account(account)) return false;
+  }
+  accounts.resize(count);
+  return reader.finish().has_value() && count != 0;
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotWriter::create(FileSystem& file_system, const std::filesystem::path& path,
@@ -193,21 +200,35 @@ Result<Bytes> SnapshotReader::read_chunk() {
   auto record = log_.read_record(offset_);
   PROOFLEDGER_RETURN_IF_ERROR(record);
   offset_ = record->end_offset;
+  // Opening a snapshot reads only its first records, which need no read-ahead. Linux caps the size of each request.
+  if (offset_ >= snapshot_record_size_target) {
+    for (prefetched_offset_ = std::max(prefetched_offset_, offset_);
+         prefetched_offset_ < std::min(offset_ + prefetch_size, log_.get_end_offset());
+         prefetched_offset_ += snapshot_record_size_target) {
+      log_.prefetch_range(prefetched_offset_, snapshot_record_size_target);
+    }
+  }
   return std::move(record->payload);
+}
+
+Result<std::vector<Bytes>> SnapshotReader::read_chunks(size_t count_max) {
+  std::vector<Bytes> chunks;
+  while (chunks.size() < count_max && !is_at_end()) {
+    auto chunk = read_chunk();
+    PROOFLEDGER_RETURN_IF_ERROR(chunk);
+    chunks.push_back(std::move(*chunk));
+  }
+  return chunks;
+}
+
+uint32_t SnapshotReader::get_account_count_max() const {
+  const uint64_t count_max = (log_.get_end_offset() - offset_) / encode(Account()).size();
+  return static_cast<uint32_t>(std::min<uint64_t>(info_.account_count, count_max));
 }
 
 // Each round reads one batch of chunks, decodes the previous one, and consumes the one before that.
 Status SnapshotReader::read_accounts(std::span<const AccountConsumer> consumers, unsigned thread_count) {
   const bool is_parallel = thread_count > 1 && info_.account_count >= parallel_account_count_min;
-  const auto read_batch = [this, count_max = is_parallel ? batch_chunk_count : 1]() -> Result<std::vector<Bytes>> {
-    std::vector<Bytes> chunks;
-    while (chunks.size() < count_max && !is_at_end()) {
-      auto chunk = read_chunk();
-      PROOFLEDGER_RETURN_IF_ERROR(chunk);
-      chunks.push_back(std::move(*chunk));
-    }
-    return chunks;
-  };
   WorkerPool workers(is_parallel ? thread_count : 1);
   std::vector<Bytes> chunks;
   // A malformed chunk has no accounts.
@@ -226,7 +247,7 @@ Status SnapshotReader::read_accounts(std::span<const AccountConsumer> consumers,
     decoded_chunks.resize(chunks.size());
     auto round = std::async(is_parallel ? std::launch::async : std::launch::deferred,
                             [&] { workers.run_tasks(consumers.size() + chunks.size(), run_task); });
-    auto next_chunks = read_batch();
+    auto next_chunks = read_chunks(is_parallel ? batch_chunk_count : 1);
     round.get();
     for (const std::vector<Account>& accounts : decoded_chunks) {
       if (accounts.empty() || accounts.size() > missing_count) {

@@ -62,6 +62,12 @@ class SnapshotReader {
   bool is_at_end() const { return offset_ == log_.get_end_offset(); }
   /// Returns the encodings of the next id buckets or accounts; see snapshot_ids.hpp. Fails with "corrupt".
   Result<Bytes> read_chunk();
+  /// Returns the next at most `count_max` chunks.
+  Result<std::vector<Bytes>> read_chunks(size_t count_max);
+  /// Makes the next read return `chunk` again, which must be the last one that was read.
+  void unread_chunk(ByteSpan chunk) { offset_ -= RecordLog::compute_record_size(chunk.size()); }
+  /// Returns the declared account count, or less if the rest of the file is too short for it.
+  uint32_t get_account_count_max() const;
   /// Passes all accounts to `consume` in chunks, by ascending id. The ids must have been read. Fails with "corrupt",
   /// possibly after some chunks.
   Status read_accounts(const AccountConsumer& consume) { return read_accounts({&consume, 1}, /*thread_count=*/1); }
@@ -80,6 +86,7 @@ class SnapshotReader {
   SnapshotInfo info_;
   std::vector<uint64_t> page_files_;
   uint64_t offset_ = RecordLog::first_record_offset;
+  uint64_t prefetched_offset_ = 0;
 };
 
 /// Returns false unless `chunk` is the encodings of 1 to `count_max` valid accounts, which then replace `accounts`.

@@ -18,11 +18,15 @@ class StoredBucketReader {
   explicit StoredBucketReader(SnapshotReader& reader)
       : reader_(&reader), missing_entry_count_(reader.get_info().id_entry_count) {}
 
-  bool is_at_end() const { return missing_entry_count_ == 0; }
+  bool is_at_end() const { return missing_entry_count_ == 0 && buckets_.empty(); }
   Result<StoredBucket> read_bucket();
+  /// Returns the buckets of each of the next 1 to `count_max` chunks, which `workers` decode. It must not follow
+  /// read_bucket().
+  Result<std::vector<std::vector<StoredBucket>>> read_chunks(size_t count_max, WorkerPool& workers);
 
  private:
   SnapshotReader* reader_;
+  /// The entries of the chunks that have not been read.
   uint64_t missing_entry_count_;
   /// The rest of the last record.
   std::deque<StoredBucket> buckets_;
@@ -34,8 +38,6 @@ class SnapshotBucketReader {
   static Result<SnapshotBucketReader> open(SnapshotReader& reader, const std::shared_ptr<IdPageDirectory>& directory);
 
   bool is_at_end() const { return buckets_.is_at_end(); }
-  /// Returns the account and the next bucket. It reads no page.
-  Result<std::pair<AccountId, IdBucketPtr>> read_bucket();
   /// Returns the entries of the next bucket.
   Result<BucketEntries> read_entries();
 
@@ -53,7 +55,7 @@ struct IdReadOptions {
   bool keeps_nodes = true;
 };
 
-/// `reader` must be at its first bucket. The caller verifies the roots, as part of the state root.
+/// Uses all cores. `reader` must be at its first bucket. The caller verifies the roots, as part of the state root.
 Result<IdTries> read_snapshot_ids(SnapshotReader& reader, const std::shared_ptr<IdPageDirectory>& directory,
                                   const IdReadOptions& options);
 

@@ -74,6 +74,8 @@ class RecordLog {
   /// Makes the next reads at or after `offset` go to the disk, except for writes that the next sync() makes durable.
   /// After a failed sync, Linux keeps writes in its cache that it will never make durable.
   void evict_from_cache(uint64_t offset) { file_->evict_from_cache(offset, INT64_MAX - offset); }
+  /// See File::prefetch_range().
+  void prefetch_range(uint64_t offset, uint64_t size) const { file_->prefetch_range(offset, size); }
   /// Makes the records durable whose writes have returned. Unlike sync(), it may run concurrently with any call.
   void sync_written_records() const { file_->sync(); }
 

@@ -1,5 +1,6 @@
 #include "ids/stored_bucket.hpp"
 
+#include "ids/id_hash_batch.hpp"
 #include "ids/id_page_file.hpp"
 
 namespace proofledger {
@@ -16,11 +17,29 @@ BucketLoader::BucketLoader(const std::shared_ptr<IdPageDirectory>& directory, st
 }
 
 Result<IdBucketPtr> BucketLoader::load_bucket(StoredBucket stored) const {
-  if (!stored.page) {
-    return describe_bucket(stored.buffer).map([&](const IdNode& node) {
-      return std::make_shared<const IdBucket>(node, IdBucket::Storage{.buffer = std::move(stored.buffer)});
-    });
+  return load_buckets({&stored, 1}).map([](const std::vector<IdBucketPtr>& buckets) { return buckets.front(); });
+}
+
+Result<std::vector<IdBucketPtr>> BucketLoader::load_buckets(std::span<StoredBucket> stored) const {
+  std::vector<IdEntrySpan> buffers;
+  for (const StoredBucket& bucket : stored) {
+    if (!bucket.page) buffers.emplace_back(bucket.buffer);
   }
+  const Result<std::vector<IdNode>> nodes = describe_buckets(buffers);
+  PROOFLEDGER_RETURN_IF_ERROR(nodes);
+  auto next_node = nodes->begin();
+  std::vector<IdBucketPtr> buckets;
+  buckets.reserve(stored.size());
+  for (StoredBucket& bucket : stored) {
+    Result<IdPage> page = bucket.page ? find_page(bucket) : IdPage();
+    PROOFLEDGER_RETURN_IF_ERROR(page);
+    buckets.push_back(std::make_shared<const IdBucket>(bucket.page ? bucket.page->bucket : *next_node++,
+                                                       IdBucket::Storage{std::move(*page), std::move(bucket.buffer)}));
+  }
+  return buckets;
+}
+
+Result<IdPage> BucketLoader::find_page(const StoredBucket& stored) const {
   const StoredPage& page = *stored.page;
   if (!is_valid_entry_count(page.bucket.bucket_entry_count) || !page.bucket.prefix.is_valid() ||
       !are_valid_entries(stored.buffer)) {
@@ -31,16 +50,31 @@ Result<IdBucketPtr> BucketLoader::load_bucket(StoredBucket stored) const {
                                   compute_id_page_size(page.entry_count)) {
     return make_error("corrupt", "page file {} has no page at offset {}", page.file_number, page.offset);
   }
-  return std::make_shared<const IdBucket>(
-      page.bucket, IdBucket::Storage{{file->second, page.offset, page.entry_count}, std::move(stored.buffer)});
+  return IdPage{file->second, page.offset, page.entry_count};
+}
+
+Status validate_bucket_entries(IdEntrySpan entries) {
+  if (is_valid_entry_count(entries.size()) && are_valid_entries(entries)) return {};
+  return make_error("corrupt", "a bucket has {} entries, expected 1 to {} used ones by ascending slot", entries.size(),
+                    id_bucket_entry_count_max);
 }
 
 Result<IdNode> describe_bucket(IdEntrySpan entries) {
-  if (!is_valid_entry_count(entries.size()) || !are_valid_entries(entries)) {
-    return make_error("corrupt", "a bucket has {} entries, expected 1 to {} used ones by ascending slot",
-                      entries.size(), id_bucket_entry_count_max);
+  return describe_buckets({&entries, 1}).map([](const std::vector<IdNode>& nodes) { return nodes.front(); });
+}
+
+Result<std::vector<IdNode>> describe_buckets(std::span<const IdEntrySpan> buckets) {
+  std::vector<IdNode> nodes(buckets.size());
+  IdHashBatch batch;
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    const IdEntrySpan entries = buckets[index];
+    PROOFLEDGER_RETURN_IF_ERROR(validate_bucket_entries(entries));
+    nodes[index].prefix = compute_common_prefix(entries);
+    nodes[index].bucket_entry_count = static_cast<uint8_t>(entries.size());
+    batch.add_subtree(entries, nodes[index].hash);
   }
-  return create_bucket_node(entries);
+  batch.compute_hashes();
+  return nodes;
 }
 
 Status IdTriesBuilder::append_bucket(AccountId account_id, IdNodePtr bucket) {

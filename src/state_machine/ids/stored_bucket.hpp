@@ -36,13 +36,21 @@ class BucketLoader {
 
   /// Reads no page. Fails with "corrupt" if `stored` is malformed, or its page is outside the files.
   Result<IdBucketPtr> load_bucket(StoredBucket stored) const;
+  /// Likewise for many, which it hashes together. It takes their buffers. Thread-safe.
+  Result<std::vector<IdBucketPtr>> load_buckets(std::span<StoredBucket> stored) const;
 
  private:
+  Result<IdPage> find_page(const StoredBucket& stored) const;
+
   std::map<uint64_t, std::shared_ptr<IdPageFile>> files_;
 };
 
 /// Fails with "corrupt" unless `entries` are valid, and as many as a bucket can have.
+Status validate_bucket_entries(IdEntrySpan entries);
+/// Fails like validate_bucket_entries().
 Result<IdNode> describe_bucket(IdEntrySpan entries);
+/// Likewise for many, which it hashes together.
+Result<std::vector<IdNode>> describe_buckets(std::span<const IdEntrySpan> buckets);
 
 /// Joins buckets to tries. Its input is untrusted, and the caller must verify the roots.
 class IdTriesBuilder {

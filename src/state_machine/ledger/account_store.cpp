@@ -1,6 +1,7 @@
 #include "ledger/account_store.hpp"
 
 #include "base/assert.hpp"
+#include "base/prefault.hpp"
 #include "ledger/application.hpp"
 #include "ledger/generation_rules.hpp"
 
@@ -26,6 +27,14 @@ auto* find_record(Records& records, AccountId account_id) {
 }
 
 }  // namespace
+
+void AccountStore::reserve_accounts(uint32_t account_count) {
+  const size_t size = records_.size();
+  records_.resize(std::max<size_t>(size, account_count));
+  prefault_regions(std::array{std::as_bytes(records_.get_span())});
+  records_.resize(size);
+  KeyTable::reserve_chunks(account_count);
+}
 
 void AccountStore::append_accounts(std::span<const Account> accounts) {
   PROOFLEDGER_ASSERT(versions_.find_finalized_state() == nullptr, "transactions are unfinalized");

@@ -43,6 +43,8 @@ class AccountStore {
   /// `id_view` must outlive the store.
   explicit AccountStore(IdView& id_view) : ids_(id_view) {}
 
+  /// Makes the memory of `account_count` accounts resident, so that appending them takes no page fault.
+  void reserve_accounts(uint32_t account_count);
   /// Appends finalized accounts. There must be no unfinalized transaction.
   void append_accounts(std::span<const Account> accounts);
   /// Sets both versions. There must be no unfinalized transaction.

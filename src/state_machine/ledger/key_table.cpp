@@ -4,6 +4,8 @@
 #include <map>
 #include <mutex>
 
+#include "base/prefault.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -26,19 +28,53 @@ class ChunkPool {
     return chunk;
   }
 
+  /// Keeps a resident spare chunk for each index below `chunk_count` that no table has a chunk for.
+  void reserve_chunks(size_t chunk_count) {
+    const std::scoped_lock lock(mutex_);
+    size_t missing_count = 0;
+    for (size_t index = 0; index < chunk_count; ++index) {
+      missing_count += std::ranges::all_of(chunks_by_index_[index], &std::weak_ptr<const Keys>::expired) ? 1 : 0;
+    }
+    std::vector<std::span<const std::byte>> regions;
+    while (spare_chunks_.size() < missing_count) {
+      Keys& keys = *spare_chunks_.emplace_back(std::make_unique<Keys>());
+      keys.resize(KeyTable::chunk_key_count);
+      regions.push_back(std::as_bytes(keys.get_span()));
+    }
+    prefault_regions(regions);
+  }
+
+  std::unique_ptr<Keys> create_chunk() {
+    const std::scoped_lock lock(mutex_);
+    if (spare_chunks_.empty()) return std::make_unique<Keys>();
+    std::unique_ptr<Keys> keys = std::move(spare_chunks_.back());
+    spare_chunks_.pop_back();
+    return keys;
+  }
+
  private:
   std::mutex mutex_;
+  std::vector<std::unique_ptr<Keys>> spare_chunks_;
   std::map<size_t, std::vector<std::weak_ptr<const Keys>>> chunks_by_index_;
 };
 
+ChunkPool& get_chunk_pool() {
+  static ChunkPool pool;
+  return pool;
+}
+
 }  // namespace
+
+void KeyTable::reserve_chunks(uint32_t key_count) {
+  get_chunk_pool().reserve_chunks(key_count / chunk_key_count);
+}
 
 void KeyTable::append_key(const PublicKey& key) {
   const AccountId account_id = key_count_++;
   const size_t chunk_index = account_id / chunk_key_count;
   if (chunk_index == chunks_.size()) {
     chunks_.emplace_back();
-    if (!open_keys_) open_keys_ = std::make_unique<Keys>();
+    if (!open_keys_) open_keys_ = get_chunk_pool().create_chunk();
     // Only the first chunk grows in steps, which keeps small ledgers small.
     if (chunk_index != 0) open_keys_->resize(chunk_key_count);
   }
@@ -73,8 +109,7 @@ void KeyTable::set_key(AccountId account_id, const PublicKey& key) {
 }
 
 void KeyTable::share_chunk(size_t chunk_index, std::unique_ptr<Keys>& keys) {
-  static ChunkPool pool;
-  const std::shared_ptr<const Keys> shared_keys = pool.intern_chunk(chunk_index, keys);
+  const std::shared_ptr<const Keys> shared_keys = get_chunk_pool().intern_chunk(chunk_index, keys);
   chunks_[chunk_index] = {.data = shared_keys->data(), .shared_keys = shared_keys};
 }
 

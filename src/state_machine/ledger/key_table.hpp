@@ -19,6 +19,8 @@ class KeyTable {
   /// A full chunk is replaced once this many of its keys have changed.
   static constexpr size_t changed_key_count_max = 2048;
 
+  /// Makes the full chunks of `key_count` keys resident, for whichever table of the process appends them first.
+  static void reserve_chunks(uint32_t key_count);
   /// Adds the key of the next account to both versions.
   void append_key(const PublicKey& key);
   /// Removes the last `count` accounts, which must have no unfinalized rotation.

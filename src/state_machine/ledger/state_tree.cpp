@@ -104,18 +104,26 @@ StateTree::StateTree(const AccountStore& store, const IdTrieView& ids)
     : store_(store), ids_(ids), workers_(std::min(get_core_count(), thread_count_max)) {}
 
 Hash StateTree::build_root() {
-  for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) {
-    if (ids_.compute_root(account_id) || store_.get_entry_counts().get_count(account_id) != 0 ||
-        store_.get_record(account_id).has_reservations || store_.get_record(account_id).has_controls) {
-      invalidate_sections(account_id);
-    }
-  }
-  update_dirty_sections();
   resize_levels();
   dirty_buckets_.clear();
   std::vector<uint32_t> roots(levels_[build_task_level].size());
   std::iota(roots.begin(), roots.end(), 0);
-  run_in_parallel(roots.size(), get_core_count(), [this](size_t index) {
+  WorkerPool workers(get_core_count());
+  std::vector<std::vector<AccountId>> section_accounts(roots.size());
+  workers.run_tasks(roots.size(), [&](size_t index) {
+    const size_t end = std::min<size_t>((index + 1) << build_task_level, store_.get_account_count());
+    for (auto account_id = static_cast<AccountId>(index << build_task_level); account_id < end; ++account_id) {
+      if (ids_.get_finalized_root(account_id) || store_.get_entry_counts().get_count(account_id) != 0 ||
+          store_.get_record(account_id).has_reservations || store_.get_record(account_id).has_controls) {
+        section_accounts[index].push_back(account_id);
+      }
+    }
+  });
+  for (const std::vector<AccountId>& account_ids : section_accounts) {
+    if (!account_ids.empty()) sections_.reserve_accounts(size_t{account_ids.back()} + 1);
+  }
+  workers.run_tasks(roots.size(), [&](size_t index) {
+    for (const AccountId account_id : section_accounts[index]) update_sections(account_id);
     constexpr size_t task_bucket_count = size_t{1} << (build_task_level - bucket_level);
     const size_t first_bucket = index * task_bucket_count;
     std::vector<uint32_t> buckets(std::min(task_bucket_count, levels_[bucket_level].size() - first_bucket));

@@ -21,7 +21,7 @@ class StateTree {
   void invalidate_account(AccountId account_id) { dirty_buckets_.push_back(account_id >> bucket_level); }
   /// Must accompany invalidate_account() if a section changed, also by the removal of the account.
   void invalidate_sections(AccountId account_id) { dirty_section_accounts_.push_back(account_id); }
-  /// Hashes all accounts on all cores, and returns the state root.
+  /// Hashes all accounts on all cores, and returns the state root. No transaction may be unfinalized.
   Hash build_root();
   /// Rehashes the paths of the invalidated accounts, and returns the state root.
   Hash update_root();

@@ -1,4 +1,4 @@
-from definitions import Mutation, Test, disable_check, disable_condition, make_scenario
+from definitions import Mutation, Test, disable_condition, make_scenario
 
 DIRECTORY = "src/state_machine/ids/"
 PAGE_FILE = DIRECTORY + "id_page_file.cpp"
@@ -45,8 +45,8 @@ MUTATIONS = [
              select_test("IdFlushTest.PagesOfRemovedFileAreWrittenAgain")),
     Mutation("id-buffer-after-flush", DIRECTORY + "id_trie.cpp", "storage_ = {page, std::move(buffer)}",
              "storage_ = {page, {}}", select_test("IdFlushTest.BlocksThatChangeWrittenBucketsKeepTheirStates")),
-    disable_check("id-bucket-hash", SNAPSHOT_IDS, "verify_bucket(account_id, *bucket)",
-                  select_snapshot_test("PageWithValidChecksumMustMatchItsBucket")),
+    Mutation("id-bucket-hash", SNAPSHOT_IDS, "(*nodes)[index] == bucket.page.value().bucket", "true",
+             select_snapshot_test("PageWithValidChecksumMustMatchItsBucket")),
     Mutation("id-pages-of-unreadable-snapshot", "src/full_node/history/snapshot.cpp",
              "used_files && std::ranges::count(*used_files, number) == 0",
              "!used_files || std::ranges::count(*used_files, number) == 0",
