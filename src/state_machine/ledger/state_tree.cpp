@@ -1,6 +1,5 @@
 #include "ledger/state_tree.hpp"
 
-#include <bit>
 #include <numeric>
 
 #include "base/assert.hpp"
@@ -15,14 +14,16 @@ constexpr size_t bucket_account_count = size_t{1} << bucket_level;
 /// Batches fill the SIMD slots at every level, and are small enough to be prefetched while the previous one is hashed.
 constexpr size_t bucket_batch_size = 16;
 constexpr size_t node_batch_size = 32;
-/// Fewer invalidated accounts take under a millisecond, so other threads would gain less than their wake-up costs.
-constexpr size_t parallel_bucket_count_min = 2048;
-/// A parallel update has one task for each subtree this far below the root.
-constexpr uint32_t task_depth = 5;
+/// Fewer buckets and sections take about 0.1 ms, so other threads would gain less than their wake-up costs.
+constexpr size_t parallel_size_min = 512;
+/// A task has enough buckets and sections to fill the SIMD lanes, and otherwise at most this part of an update.
+constexpr size_t task_size_min = 256;
+constexpr size_t task_size_divisor = 32;
+/// Number of siblings by which a prefetch precedes their use.
+constexpr size_t prefetch_distance = 16;
 /// Each task of build_root() hashes the subtree of one node at this level.
 constexpr uint32_t build_task_level = 16;
-constexpr size_t section_task_size_min = 512;
-constexpr unsigned thread_count_max = 4;
+constexpr unsigned thread_count_max = 8;
 
 size_t get_level_width(size_t account_count, uint32_t level) {
   return (account_count + (size_t{1} << level) - 1) >> level;
@@ -36,6 +37,19 @@ std::span<const uint32_t> get_batch(std::span<const uint32_t> indexes, size_t of
 
 void remove_adjacent_duplicates(std::vector<uint32_t>& indexes) {
   indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+}
+
+std::vector<uint32_t> take_sorted_indexes(std::vector<uint32_t>& source) {
+  std::vector<uint32_t> indexes = std::exchange(source, {});
+  sort_by_integer_key(std::span(indexes), std::identity());
+  remove_adjacent_duplicates(indexes);
+  return indexes;
+}
+
+/// Returns the ascending `indexes` below `boundary`, and the others.
+std::array<std::span<const uint32_t>, 2> split_indexes(std::span<const uint32_t> indexes, uint32_t boundary) {
+  const auto middle = std::ranges::lower_bound(indexes, boundary);
+  return {{{indexes.begin(), middle}, {middle, indexes.end()}}};
 }
 
 /// The nodes of some buckets, from their leaves to their roots.
@@ -123,13 +137,11 @@ Hash StateTree::build_root() {
     if (!account_ids.empty()) sections_.reserve_accounts(size_t{account_ids.back()} + 1);
   }
   workers.run_tasks(roots.size(), [&](size_t index) {
-    for (const AccountId account_id : section_accounts[index]) update_sections(account_id);
     constexpr size_t task_bucket_count = size_t{1} << (build_task_level - bucket_level);
     const size_t first_bucket = index * task_bucket_count;
     std::vector<uint32_t> buckets(std::min(task_bucket_count, levels_[bucket_level].size() - first_bucket));
     std::iota(buckets.begin(), buckets.end(), static_cast<uint32_t>(first_bucket));
-    update_buckets(buckets);
-    update_ancestors(buckets, bucket_level, build_task_level);
+    update_subtree({{build_task_level, roots[index]}, buckets, section_accounts[index]});
   });
   update_ancestors(roots, build_task_level, root_level);
   return hash_root();
@@ -147,23 +159,12 @@ Hash StateTree::hash_root() const {
                          hash_registry(store_.get_registry()));
 }
 
-void StateTree::update_dirty_sections() {
-  std::vector<AccountId> account_ids = std::exchange(dirty_section_accounts_, {});
-  sort_by_integer_key(std::span(account_ids), std::identity());
-  remove_adjacent_duplicates(account_ids);
-  if (account_ids.empty()) return;
+std::vector<AccountId> StateTree::take_dirty_section_accounts() {
+  std::vector<AccountId> account_ids = take_sorted_indexes(dirty_section_accounts_);
+  if (account_ids.empty()) return {};
   ids_.update_tries(account_ids);
   sections_.reserve_accounts(size_t{account_ids.back()} + 1);
-  std::vector<size_t> offsets{0};
-  for (size_t offset = 1; offset < account_ids.size(); ++offset) {
-    const bool starts_chunk = account_ids[offset] / SectionTable::chunk_account_count !=
-                              account_ids[offset - 1] / SectionTable::chunk_account_count;
-    if (starts_chunk && offset - offsets.back() >= section_task_size_min) offsets.push_back(offset);
-  }
-  offsets.push_back(account_ids.size());
-  workers_.run_tasks(offsets.size() - 1, [&](size_t index) {
-    for (size_t offset = offsets[index]; offset < offsets[index + 1]; ++offset) update_sections(account_ids[offset]);
-  });
+  return account_ids;
 }
 
 void StateTree::update_sections(AccountId account_id) {
@@ -176,34 +177,43 @@ void StateTree::update_sections(AccountId account_id) {
 }
 
 Hash StateTree::update_root() {
-  update_dirty_sections();
+  const std::vector<AccountId> section_accounts = take_dirty_section_accounts();
   resize_levels();
-  std::vector<uint32_t> buckets = std::exchange(dirty_buckets_, {});
-  std::erase_if(buckets, [count = levels_[bucket_level].size()](uint32_t bucket) { return bucket >= count; });
-  if (buckets.size() < parallel_bucket_count_min) {
-    update_paths(buckets, root_level);
-  } else {
-    update_paths_in_parallel(buckets);
-  }
+  const std::vector<uint32_t> buckets = take_sorted_indexes(dirty_buckets_);
+  const auto bucket_count = static_cast<uint32_t>(levels_[bucket_level].size());
+  const DirtySubtree tree{{root_level, 0}, split_indexes(buckets, bucket_count)[0], section_accounts};
+  const size_t size_max = tree.get_size() < parallel_size_min
+                              ? parallel_size_min
+                              : std::max(task_size_min, tree.get_size() / task_size_divisor);
+  std::vector<DirtySubtree> parts;
+  std::vector<MerklePosition> ancestors;
+  split_subtree(tree, size_max, parts, ancestors);
+  workers_.run_tasks(parts.size(), [&](size_t index) { update_subtree(parts[index]); });
+  for (const MerklePosition& ancestor : ancestors) update_nodes(ancestor.level, {&ancestor.index, 1});
   return hash_root();
 }
 
-void StateTree::update_paths_in_parallel(const std::vector<uint32_t>& buckets) {
-  const auto bit_count = static_cast<uint32_t>(std::bit_width(levels_[bucket_level].size() - 1));
-  const uint32_t shift = bit_count - std::min(bit_count, task_depth);
-  std::vector<std::vector<uint32_t>> subtrees(levels_[bucket_level + shift].size());
-  for (const uint32_t bucket : buckets) subtrees[bucket >> shift].push_back(bucket);
-  workers_.run_tasks(subtrees.size(), [&](size_t index) { update_paths(subtrees[index], bucket_level + shift); });
-  std::vector<uint32_t> roots;
-  for (const std::vector<uint32_t>& root : subtrees) roots.insert(roots.end(), root.begin(), root.end());
-  update_ancestors(roots, bucket_level + shift, root_level);
+void StateTree::split_subtree(const DirtySubtree& subtree, size_t size_max, std::vector<DirtySubtree>& parts,
+                              std::vector<MerklePosition>& ancestors) {
+  const auto [level, index] = subtree.position;
+  if (subtree.get_size() == 0) return;
+  if (subtree.get_size() <= size_max || (uint64_t{1} << level) <= SectionTable::chunk_account_count) {
+    return parts.push_back(subtree);
+  }
+  const AccountId middle_id = ((2 * index) + 1) << (level - 1);
+  const auto buckets = split_indexes(subtree.buckets, middle_id >> bucket_level);
+  const auto accounts = split_indexes(subtree.section_accounts, middle_id);
+  for (const uint32_t side : {0U, 1U}) {
+    split_subtree({{level - 1, (2 * index) + side}, buckets[side], accounts[side]}, size_max, parts, ancestors);
+  }
+  if (!subtree.buckets.empty()) ancestors.push_back(subtree.position);
 }
 
-void StateTree::update_paths(std::vector<uint32_t>& indexes, uint32_t top_level) {
-  sort_by_integer_key(std::span(indexes), std::identity());
-  remove_adjacent_duplicates(indexes);
-  update_buckets(indexes);
-  update_ancestors(indexes, bucket_level, top_level);
+void StateTree::update_subtree(const DirtySubtree& subtree) {
+  for (const AccountId account_id : subtree.section_accounts) update_sections(account_id);
+  update_buckets(subtree.buckets);
+  std::vector indexes(subtree.buckets.begin(), subtree.buckets.end());
+  update_ancestors(indexes, bucket_level, subtree.position.level);
 }
 
 void StateTree::update_ancestors(std::vector<uint32_t>& indexes, uint32_t level, uint32_t top_level) {
@@ -272,7 +282,11 @@ std::vector<Hash> StateTree::create_multiproof(std::span<const AccountId> accoun
       siblings[index] = nodes.get_node(bucket_offset, positions[index]);
     }
   }
-  for (; index < positions.size(); ++index) siblings[index] = levels_[positions[index].level][positions[index].index];
+  const auto get_node = [&](size_t offset) { return &levels_[positions[offset].level][positions[offset].index]; };
+  for (; index < positions.size(); ++index) {
+    if (index + prefetch_distance < positions.size()) prefetch_address(get_node(index + prefetch_distance));
+    siblings[index] = *get_node(index);
+  }
   return siblings;
 }
 

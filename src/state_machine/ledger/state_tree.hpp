@@ -34,16 +34,30 @@ class StateTree {
   std::span<const Hash> get_level(uint32_t level) const { return levels_[level].get_span(); }
 
  private:
+  /// The invalidated parts below the node at `position`. Both are strictly ascending.
+  struct DirtySubtree {
+    MerklePosition position;
+    std::span<const uint32_t> buckets;
+    std::span<const AccountId> section_accounts;
+
+    size_t get_size() const { return buckets.size() + section_accounts.size(); }
+  };
+
+  /// Divides `subtree` into `parts` of at most `size_max`, where the chunks of sections_ allow it. Appends the changed
+  /// nodes above those to `ancestors`, children first.
+  static void split_subtree(const DirtySubtree& subtree, size_t size_max, std::vector<DirtySubtree>& parts,
+                            std::vector<MerklePosition>& ancestors);
+
   void resize_levels();
   Hash hash_root() const;
-  void update_dirty_sections();
+  /// Returns the accounts of invalidate_sections() in ascending order, and prepares update_sections() for them.
+  std::vector<AccountId> take_dirty_section_accounts();
   void update_sections(AccountId account_id);
-  /// Rehashes the paths of the unsorted buckets `indexes` up to `top_level`, and leaves there the indexes at that
+  /// Rehashes the sections, and the paths up to the subtree's root.
+  void update_subtree(const DirtySubtree& subtree);
+  /// Rehashes the paths of the ascending `indexes` at `level` up to `top_level`, and leaves there the indexes at that
   /// level.
-  void update_paths(std::vector<uint32_t>& indexes, uint32_t top_level);
-  /// Likewise, from the ascending `indexes` at `level`.
   void update_ancestors(std::vector<uint32_t>& indexes, uint32_t level, uint32_t top_level);
-  void update_paths_in_parallel(const std::vector<uint32_t>& buckets);
   void update_buckets(std::span<const uint32_t> buckets);
   /// Rehashes the nodes of `level` at the ascending `indexes` from their children.
   void update_nodes(uint32_t level, std::span<const uint32_t> indexes);
