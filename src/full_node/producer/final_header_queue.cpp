@@ -3,7 +3,6 @@
 namespace proofledger {
 namespace {
 
-constexpr size_t window_size_target = 256;
 constexpr Duration retry_delay = 100ms;
 /// A repair from a peer also restores the certificates, so it has this long to succeed.
 constexpr Duration peer_repair_timeout = 10s;
@@ -30,7 +29,8 @@ std::vector<BlockHeader> read_intact_headers(const HeaderStore& store, Height fi
 /// Also repairs a gap that lacks only certificates, which needs no execution. Blocking.
 ReplayFallback prepare_fallback(HeaderStore& store, const BlockStore& block_store, const BlockKey& parent) {
   auto gap = find_header_gap(store, block_store, parent);
-  auto headers = read_intact_headers(store, parent.height + 1, gap ? gap->keys.size() : window_size_target);
+  auto headers =
+      read_intact_headers(store, parent.height + 1, gap ? gap->keys.size() : FinalHeaderQueue::window_size_target);
   if (gap && headers.size() < gap->keys.size()) {
     // prove_header_gap() requires one epoch, so the intact headers of earlier epochs are replayed first.
     const Epoch epoch = gap->next_proof.headers.back().epoch;
@@ -124,8 +124,8 @@ void FinalHeaderQueue::repair_gap() {
 }
 
 const BlockHeader* FinalHeaderQueue::find_header(Height height) const {
-  const auto found = std::ranges::find(window_, height, &BlockHeader::height);
-  return found == window_.end() ? nullptr : &*found;
+  if (window_.empty() || height < window_.front().height || height > window_.back().height) return nullptr;
+  return &window_[height - window_.front().height];
 }
 
 void FinalHeaderQueue::append_headers(std::span<const BlockHeader> headers) {

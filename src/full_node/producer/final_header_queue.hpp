@@ -17,6 +17,8 @@ namespace proofledger {
 /// the headers that the pipeline computes for them.
 class FinalHeaderQueue {
  public:
+  static constexpr size_t window_size_target = 256;
+
   FinalHeaderQueue(const HolderContext& context, HeaderStore& store, const BlockStore& block_store,
                    const Pipeline& pipeline, BlockTree& tree);
 

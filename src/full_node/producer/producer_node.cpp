@@ -128,12 +128,13 @@ void ProducerNode::update() {
   replica_.execute_blocks();
   const std::optional<ActiveView>& view = sequencer_.get_view();
   replica_.revert_skipped_change(view ? &view->base : nullptr);
+  replica_.commit_final_blocks();
   if (has_epoch_base && replica_.has_all_final_blocks() && sequencer_.order_block()) replica_.execute_blocks();
   const Height inherited_height = sequencer_.get_inherited_height();
   proving_.get_extensions().set_inherited_range(proposed_height_.value_or(inherited_height), inherited_height);
   // Proving requests its witnesses before any block is committed, so that the state tree only moves forward.
   proving_.update();
-  pipeline_.commit_through(std::max({proving_.get_commit_target(), certified_height_, replica_.get_final_height()}));
+  replica_.commit_through(std::max({proving_.get_commit_target(), certified_height_, replica_.get_final_height()}));
   queries_.report_pending_blocks(holder_.get_custody().get_available_height());
   const std::optional<BlockKey> head = sequencer_.find_head();
   replica_.track_initial_tail(head ? std::optional(head->height) : std::nullopt);

@@ -12,6 +12,12 @@ namespace {
 constexpr uint64_t update_transaction_count_max = 32768;
 /// Bounds the memory of a node that replays final blocks faster than it can commit or index them.
 constexpr uint64_t replay_transaction_count_max = 500'000;
+/// One group of final blocks is committed while the next one executes, so each takes half of the tail and of the
+/// FinalHeaderQueue.
+constexpr uint64_t group_transaction_count_max = replay_transaction_count_max / 2;
+constexpr size_t group_block_count_max = FinalHeaderQueue::window_size_target / 2;
+/// After this time an idle committer takes a smaller group, because the next block may never arrive.
+constexpr Duration group_timeout = 200ms;
 /// A node that is farther behind finality than this many blocks sends its clients elsewhere.
 constexpr Height finality_lag_max = 100;
 
@@ -59,6 +65,7 @@ void Replica::roll_back_to_chain() {
 }
 
 void Replica::execute_blocks() {
+  pipeline_.set_grouped_height(has_caught_up() ? 0 : get_final_height());
   if (pipeline_.get_running_block()) {
     // Reads pause the running block, so a busy protocol thread could starve it. It takes over once the next one waits.
     const Height next_height = pipeline_.get_executed_height() + 2;
@@ -114,6 +121,32 @@ void Replica::revert_skipped_change(const BlockReference* base) {
   }
 }
 
+void Replica::commit_final_blocks() {
+  std::vector<BlockHeader> group;
+  const auto submit_group = [&] {
+    pipeline_.commit_final_blocks(std::exchange(group, {}));
+    group_start_time_.reset();
+  };
+  const Height last_height = has_caught_up() ? 0 : pipeline_.get_executed_height();
+  for (Height height = pipeline_.get_commit_requested_height() + 1; height <= last_height; ++height) {
+    const BlockHeader* header = final_headers_.find_header(height);
+    if (header == nullptr) break;
+    group.push_back(*header);
+    const uint64_t transaction_count =
+        pipeline_.count_transactions(height) - pipeline_.count_transactions(group.front().height - 1);
+    if (height == get_final_height() || group.size() == group_block_count_max ||
+        transaction_count >= group_transaction_count_max) {
+      submit_group();
+    }
+  }
+  if (group.empty()) return group_start_time_.reset();
+  if (!group_start_time_) group_start_time_ = context_.get_time();
+  if (pipeline_.get_committed_height() + 1 == group.front().height &&
+      context_.get_time() >= *group_start_time_ + group_timeout) {
+    submit_group();
+  }
+}
+
 void Replica::finalize_blocks() {
   const Height last_height = std::min(pipeline_.get_committed_height(), tree_.get_durable_height());
   // Receipts need no index, so they wait for it only when its backlog takes as much memory as a full tail.
@@ -121,9 +154,13 @@ void Replica::finalize_blocks() {
       std::max(replay_transaction_count_max, has_current_state() ? compute_tail_size_max(options_.producer) : 0);
   const uint64_t initial_count = finalized_transaction_count_;
   while (const BlockHeader* next = final_headers_.peek_header()) {
-    if (next->height > last_height || host_.get_index_backlog() > index_backlog_max) return;
-    if (catch_up_height_ && next->height > host_.get_released_height()) return;
-    if (finalized_transaction_count_ - initial_count >= update_transaction_count_max) return context_.request_update();
+    if (next->height > last_height || (catch_up_height_ && next->height > host_.get_released_height())) return;
+    // A read of the state inside a group would cost more than the rest of the group.
+    if (!pipeline_.is_inside_group()) {
+      if (host_.get_index_backlog() > index_backlog_max) return;
+      if (finalized_transaction_count_ - initial_count >= update_transaction_count_max)
+        return context_.request_update();
+    }
     // Until the hand-over is stored, a restart must execute this block again to find its delta.
     if (awaits_next_epoch(*pipeline_.get_block(next->height).executed, context_.get_epoch())) return;
     const BlockHeader header = *next;

@@ -59,6 +59,13 @@ class Replica {
   void finish_running_block();
   /// Executes a block again if is_change_skipped() holds for it. `base` is that of the current view, or null.
   void revert_skipped_change(const BlockReference* base);
+  /// Until the state has caught up, starts to commit the executed final blocks, with one state root for each group of
+  /// them. Must precede a witness or a commit of a later block, which would compute every root.
+  void commit_final_blocks();
+  /// Starts to commit the executed blocks up to `height`, unless commit_final_blocks() is collecting a group.
+  void commit_through(Height height) {
+    if (!group_start_time_) pipeline_.commit_through(height);
+  }
   /// Finalizes the committed blocks that are durable and released.
   void finalize_blocks();
   /// See RecoveryHost for these two.
@@ -114,6 +121,8 @@ class Replica {
   BlockFetcher fetcher_;
   FinalHeaderQueue final_headers_{context_, *stores_.header_store, *stores_.block_store, pipeline_, tree_};
 
+  /// Since when executed final blocks have waited for their group.
+  std::optional<TimePoint> group_start_time_;
   std::optional<Height> catch_up_height_;
   Height initial_tail_height_ = UINT64_MAX;
   bool has_executed_initial_tail_ = false;

@@ -137,7 +137,8 @@ void ReplicaNode::update() {
   fetcher.update(pipeline_.get_executed_height(), replica_.get_final_height(), std::nullopt);
   replica_.execute_blocks();
   replica_.revert_skipped_change(nullptr);
-  pipeline_.commit_through(replica_.get_final_height());
+  replica_.commit_final_blocks();
+  replica_.commit_through(replica_.get_final_height());
   queries_.report_pending_blocks(replica_.get_final_height());
   replica_.track_initial_tail(0);
   freshness_.set_heights(

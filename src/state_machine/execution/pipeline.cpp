@@ -40,7 +40,24 @@ std::optional<std::invoke_result_t<const Call&>> Pipeline::call_committer(const 
 
 template <typename Call, typename OnDone>
 void Pipeline::run_commit_job(Call call, OnDone on_done) {
-  run_job(commit_queue_, [this, call = std::move(call)] { return call_committer(call); }, std::move(on_done));
+  auto work = [this, blocks = std::exchange(unappended_blocks_, {}), call = std::move(call)] {
+    return call_committer([&] {
+      for (const ExecutedBlockPtr& block : blocks) committer_->append_block(block);
+      return call();
+    });
+  };
+  run_job(commit_queue_, std::move(work), std::move(on_done));
+}
+
+template <typename Call, typename OnDone>
+void Pipeline::run_read_job(Call call, OnDone on_done) {
+  if (is_inside_group_) finalize_committer();
+  run_commit_job(std::move(call), std::move(on_done));
+}
+
+void Pipeline::finalize_committer() {
+  is_inside_group_ = false;
+  submit_commit_job([this, height = finalized_header_.height] { committer_->finalize(height); });
 }
 
 void Pipeline::submit_commit_job(Callback call) {
@@ -89,7 +106,8 @@ void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) 
       adds_mixed_order_key(executed->membership->membership, executed->next_membership->membership)) {
     ambiguous_heights_.insert(descriptor.height);
   }
-  submit_commit_job([this, executed] { committer_->append_block(executed); });
+  unappended_blocks_.push_back(executed);
+  if (descriptor.height > grouped_height_) submit_commit_job([] {});
   record_trace_event("block_executed", descriptor.height);
   memory_weight_ += block->memory_weight;
   executor_->set_id_read_set(nullptr);
@@ -126,6 +144,18 @@ void Pipeline::commit_through(Height height) {
   }
 }
 
+void Pipeline::commit_final_blocks(std::vector<BlockHeader> headers) {
+  for (const BlockHeader& header : headers) {
+    PROOFLEDGER_ASSERT(header.height == commit_requested_height_ + 1, "the header of height {} follows height {}",
+                       header.height, commit_requested_height_);
+    tail_.at(commit_requested_height_++ - finalized_header_.height).skips_state_root = &header != &headers.back();
+  }
+  run_commit_job([this, headers = std::move(headers)] { return committer_->commit_final_blocks(headers); },
+                 ignore_skipped_call([this](const std::vector<CommittedBlockPtr>& blocks) {
+                   for (const CommittedBlockPtr& block : blocks) store_committed_block(block);
+                 }));
+}
+
 void Pipeline::store_committed_block(CommittedBlockPtr committed) {
   const Height height = committed->header.height;
   // The block may have been dropped, or dropped and executed again, since the job was submitted.
@@ -150,7 +180,8 @@ TailBlock Pipeline::finalize_block(const BlockHeader& final_header) {
   finalized_header_ = final_header;
   finalized_transaction_total_ = block.transaction_total;
   executor_->finalize(final_header.height);
-  submit_commit_job([this, height = final_header.height] { committer_->finalize(height); });
+  is_inside_group_ = block.skips_state_root;
+  if (!is_inside_group_) finalize_committer();
   return block;
 }
 
@@ -158,6 +189,7 @@ void Pipeline::replace_state(std::unique_ptr<Executor> empty_executor, std::func
                              Callback on_done) {
   PROOFLEDGER_ASSERT(tail_.empty() && !is_replacing_state_, "the state of height {} is in use", get_executed_height());
   is_replacing_state_ = true;
+  is_inside_group_ = false;
   prefetcher_.clear_read_set();
   run_job(
       commit_queue_,
@@ -191,24 +223,23 @@ void Pipeline::compute_checkpoint(Height height, uint32_t transaction_index, std
 }
 
 void Pipeline::share_prover(std::function<void(AccountProverPtr)> on_done) {
-  run_commit_job([this] { return AccountProverPtr(committer_); },
-                 [on_done = std::move(on_done)](const auto& prover) { on_done(prover.value_or(nullptr)); });
+  run_read_job([this] { return AccountProverPtr(committer_); },
+               [on_done = std::move(on_done)](const auto& prover) { on_done(prover.value_or(nullptr)); });
 }
 
 void Pipeline::prove_finalized_account(AccountId account_id, Nonce first_nonce,
                                        std::function<void(std::optional<AccountProof>)> on_done) {
-  run_commit_job([=, this] { return committer_->prove_finalized_account(account_id, first_nonce); },
-                 std::move(on_done));
+  run_read_job([=, this] { return committer_->prove_finalized_account(account_id, first_nonce); }, std::move(on_done));
 }
 
 void Pipeline::prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids,
                                    std::function<void(std::optional<IdProof>)> on_done) {
-  run_commit_job([this, account_id, ids = std::move(ids)] { return committer_->prove_finalized_ids(account_id, ids); },
-                 std::move(on_done));
+  run_read_job([this, account_id, ids = std::move(ids)] { return committer_->prove_finalized_ids(account_id, ids); },
+               std::move(on_done));
 }
 
 void Pipeline::pin_finalized_ids(std::function<void(std::optional<PinnedIds>)> on_done) {
-  run_commit_job(
+  run_read_job(
       [this, id_store = id_store_] {
         return PinnedIds{compute_tree_root(committer_->prove_finalized_account(0, /*first_nonce=*/0)).value(),
                          id_store->pin_tries()};

@@ -30,6 +30,8 @@ struct TailBlock {
   IdReadSetPtr id_read_set;
   /// Running total of transactions up to and including this block.
   uint64_t transaction_total = 0;
+  /// True in a group of Pipeline::commit_final_blocks(), except for its last block.
+  bool skips_state_root = false;
 
   BlockKey get_key() const { return ordered->block->get_key(); }
 };
@@ -65,6 +67,12 @@ class Pipeline {
   std::vector<OrderedBlockPtr> roll_back(Height height);
   /// Starts to commit the executed blocks up to `height`.
   void commit_through(Height height);
+  /// Starts to commit the executed blocks above get_commit_requested_height() that have the final `headers`. See
+  /// Committer::commit_final_blocks().
+  void commit_final_blocks(std::vector<BlockHeader> headers);
+  /// The blocks up to `height` will probably be committed in groups, so the committer gets them only with its next
+  /// call.
+  void set_grouped_height(Height height) { grouped_height_ = height; }
   /// Finalizes the oldest block, which must be committed, and aborts unless its header is `final_header`.
   TailBlock finalize_block(const BlockHeader& final_header);
 
@@ -88,6 +96,9 @@ class Pipeline {
 
   Height get_finalized_height() const { return finalized_header_.height; }
   Height get_committed_height() const { return committed_height_; }
+  Height get_commit_requested_height() const { return commit_requested_height_; }
+  /// Returns true if the finalized block has skips_state_root. A proof of the finalized state is then expensive.
+  bool is_inside_group() const { return is_inside_group_; }
   Height get_executed_height() const { return finalized_header_.height + tail_.size(); }
   /// `height` is between the finalized and the executed height, inclusive.
   BlockKey get_key(Height height) const;
@@ -117,7 +128,11 @@ class Pipeline {
   std::optional<std::invoke_result_t<const Call&>> call_committer(const Call& call);
   template <typename Call, typename OnDone>
   void run_commit_job(Call call, OnDone on_done);
+  /// For a call that reads the finalized state.
+  template <typename Call, typename OnDone>
+  void run_read_job(Call call, OnDone on_done);
   void submit_commit_job(Callback call);
+  void finalize_committer();
   void select_read_set(const OrderedBlock& block);
   void append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed);
   void store_committed_block(CommittedBlockPtr committed);
@@ -142,6 +157,11 @@ class Pipeline {
   std::set<Height> ambiguous_heights_;
   Height committed_height_;
   Height commit_requested_height_;
+  Height grouped_height_ = 0;
+  /// The executed blocks that no job appends to committer_ yet.
+  std::vector<ExecutedBlockPtr> unappended_blocks_;
+  /// The finalized height of committer_ is then lower than that of the pipeline.
+  bool is_inside_group_ = false;
   bool is_replacing_state_ = false;
 };
 

@@ -29,7 +29,9 @@ struct TailBlock {
   ExecutedBlockPtr executed;
   /// Null until the outcomes are first needed. Its header is set when the block is committed.
   std::shared_ptr<CommittedBlock> committed;
-  FinalizedTree::Update finalized_update;
+  /// Set if the state root after this block has been computed. It also covers the directly preceding blocks without
+  /// one.
+  std::optional<FinalizedTree::Update> finalized_update;
 };
 
 /// A shared mutex whose readers cannot starve a writer.
@@ -102,13 +104,15 @@ class CursorCommitter final : public Committer {
   void finalize(Height height) override {
     PROOFLEDGER_ASSERT(height <= committed_height_, "finalized height {} is above committed height {}", height,
                        committed_height_);
+    if (height > finalized_header_.height && !get_tail_block(height).finalized_update) verify_state_root(height);
     move_cursor(std::max(cursor_, Position{height + 1, 0}));
     for (; finalized_header_.height < height; tail_.pop_front()) {
+      while (!tail_.front().finalized_update) tail_.pop_front();
       const TailBlock& block = tail_.front();
       const auto lock = mutex_.lock_for_write();
       is_finalizing_ = true;
       store_.finalize(block.committed->header.height);
-      finalized_tree_.apply_update(block.finalized_update);
+      finalized_tree_.apply_update(*block.finalized_update);
       finalized_header_ = block.committed->header;
       finalized_registry_hash_ = hash_registry(store_.get_finalized_registry());
       is_finalizing_ = false;
@@ -119,6 +123,14 @@ class CursorCommitter final : public Committer {
     const TailBlock& block = get_tail_block(height);
     while (committed_height_ < height) commit_next_block();
     return block.committed;
+  }
+
+  std::vector<CommittedBlockPtr> commit_final_blocks(std::span<const BlockHeader> headers) override {
+    commit_group({std::ranges::upper_bound(headers, committed_height_, {}, &BlockHeader::height), headers.end()});
+    std::vector<CommittedBlockPtr> blocks;
+    blocks.reserve(headers.size());
+    for (const BlockHeader& header : headers) blocks.push_back(commit_block(header.height));
+    return blocks;
   }
 
   SegmentWitness build_witness(const SegmentRange& range) override {
@@ -231,31 +243,85 @@ class CursorCommitter final : public Committer {
     TailBlock& block = get_tail_block(height);
     block.committed->header = derive_header(block.executed->membership->membership.epoch, parent,
                                             block.executed->block->descriptor, progress);
-    block.finalized_update = FinalizedTree::create_update(tree_, *block.executed);
+    create_finalized_update(height);
     committed_height_ = height;
+  }
+
+  /// Commits nothing unless the blocks yield all of `headers`, apart from the state roots before the last one.
+  void commit_group(std::span<const BlockHeader> headers) {
+    if (headers.empty()) return;
+    BlockHeader parent = commit_parent(headers.front().height);
+    const Height last_height = headers.back().height;
+    prepare_position(headers.front().height, {last_height, get_transaction_count(last_height)});
+    if (tree_.update_root() != headers.back().state_root) return;
+    for (const BlockHeader& header : headers) {
+      const ExecutedBlock& executed = *get_tail_block(header.height).executed;
+      const BlockProgress progress =
+          make_progress({header.height, get_transaction_count(header.height)}, header.state_root);
+      parent = derive_header(executed.membership->membership.epoch, parent, executed.block->descriptor, progress);
+      if (parent != header) return;
+    }
+    for (const BlockHeader& header : headers) get_tail_block(header.height).committed->header = header;
+    create_finalized_update(last_height);
+    committed_height_ = last_height;
+  }
+
+  /// Computes the root that commit_group() has skipped.
+  void verify_state_root(Height height) {
+    const Hash state_root = compute_progress({height, get_transaction_count(height)}).state_root;
+    PROOFLEDGER_ASSERT(state_root == get_tail_block(height).committed->header.state_root,
+                       "execution of block {} does not give the state root of its final header", height);
+    create_finalized_update(height);
+  }
+
+  /// The tree must be up to date with the end of the block at `height`.
+  void create_finalized_update(Height height) {
+    std::vector blocks{get_tail_block(height).executed};
+    for (Height previous = height - 1;
+         previous > finalized_header_.height && !get_tail_block(previous).finalized_update; --previous) {
+      blocks.push_back(get_tail_block(previous).executed);
+    }
+    std::ranges::reverse(blocks);
+    get_tail_block(height).finalized_update = FinalizedTree::create_update(tree_, blocks);
+  }
+
+  /// Moves the cursor to `position`, and builds the outcomes of the blocks from `first_height` up to it.
+  void prepare_position(Height first_height, Position position) {
+    std::vector<TailBlock*> blocks;
+    size_t transaction_count = 0;
+    for (Height height = first_height; height <= position.height; ++height) {
+      if (get_tail_block(height).committed) continue;
+      blocks.push_back(&get_tail_block(height));
+      transaction_count += get_transaction_count(height);
+    }
+    const auto run_task = [&](size_t task_index) {
+      if (task_index == 0) return move_cursor(position);
+      TailBlock& block = *blocks[task_index - 1];
+      block.committed = std::make_shared<CommittedBlock>(
+          CommittedBlock{.executed = block.executed,
+                         .outcomes = build_block_outcomes(*block.executed->block, block.executed->results)});
+    };
+    if (transaction_count >= parallel_transaction_count_min) return workers_.run_tasks(blocks.size() + 1, run_task);
+    for (size_t task_index = 0; task_index <= blocks.size(); ++task_index) run_task(task_index);
   }
 
   /// Moves the cursor to `position` and brings the tree up to date.
   BlockProgress compute_progress(Position position) {
-    TailBlock& block = get_tail_block(position.height);
+    prepare_position(position.height, position);
+    return make_progress(position, tree_.update_root());
+  }
+
+  /// The block of `position` must have its outcomes.
+  BlockProgress make_progress(Position position, const Hash& state_root) {
+    const TailBlock& block = get_tail_block(position.height);
     const ExecutedBlock& executed = *block.executed;
-    if (!block.committed) {
-      block.committed = std::make_shared<CommittedBlock>(
-          CommittedBlock{.executed = block.executed, .outcomes = {.tree = MerkleTree()}});
-      const bool is_large = executed.block->transactions.size() >= parallel_transaction_count_min;
-      workers_.run_tasks(is_large ? 2 : 1, [&](size_t task_index) {
-        if (task_index == 0) block.committed->outcomes = build_block_outcomes(*executed.block, executed.results);
-        if (task_index == 1) move_cursor(position);
-      });
-    }
     const BlockOutcomes& outcomes = block.committed->outcomes;
     const auto outcome_count = static_cast<uint32_t>(
         std::ranges::lower_bound(outcomes.transaction_indexes, position.index) - outcomes.transaction_indexes.begin());
     const bool is_changed = executed.change_index && *executed.change_index < position.index;
-    move_cursor(position);
     return {.data_frontier = executed.block->data_tree.get_frontier(position.index),
             .outcome_frontier = outcomes.tree.get_frontier(outcome_count),
-            .state_root = tree_.update_root(),
+            .state_root = state_root,
             .next_membership_hash = (is_changed ? executed.next_membership : executed.membership)->hash};
   }
 
@@ -321,7 +387,7 @@ class CursorCommitter final : public Committer {
   AccountStore store_{ids_};
   StateTree tree_{store_, ids_};
   FinalizedTree finalized_tree_;
-  WorkerPool workers_{2};
+  WorkerPool workers_{3};
   std::optional<Hash> initial_root_;
   BlockHeader finalized_header_;
   /// The blocks above the finalized one. Those up to committed_height_ have headers.

@@ -45,11 +45,16 @@ class Committer : public AccountProver {
   virtual void append_block(ExecutedBlockPtr block) = 0;
   /// Drops the blocks above `height`, which is at least the finalized height.
   virtual void roll_back(Height height) = 0;
-  /// Releases the blocks up to `height`, which commit_block() must have returned.
+  /// Releases the blocks up to `height`, which must be committed. Inside a group of commit_final_blocks(), it has to
+  /// move the cursor back and compute a root.
   virtual void finalize(Height height) = 0;
 
   /// Returns the header and outcomes of a block. They are cached, so a repeated call does not move the cursor.
   virtual CommittedBlockPtr commit_block(Height height) = 0;
+  /// Commits the blocks of the consecutive final `headers` as a group. It computes only the last state root, and all
+  /// other fields of every header. If anything differs, it commits each block by itself, so that the first differing
+  /// header of the result names the block.
+  virtual std::vector<CommittedBlockPtr> commit_final_blocks(std::span<const BlockHeader> headers) = 0;
   /// Cheapest when called with ascending ranges, before commit_block() of that height.
   virtual SegmentWitness build_witness(const SegmentRange& range) = 0;
   /// Returns the checkpoint after the first `transaction_index` transactions of a block, which must have more.

@@ -19,25 +19,26 @@ constexpr uint32_t get_next_stored_level(uint32_t level) {
   return level + (level < complete_level ? group_depth : 1);
 }
 
-/// Returns the ascending indexes of the nodes at group_depth that `executed` may change.
-std::vector<uint32_t> list_changed_groups(const ExecutedBlock& executed, size_t node_count) {
+/// Returns the ascending indexes of the nodes at group_depth that `blocks` may change.
+std::vector<uint32_t> list_changed_groups(std::span<const ExecutedBlockPtr> blocks, size_t node_count) {
   std::vector<uint32_t> indexes;
-  if (executed.generation_start != nullptr) {
+  if (std::ranges::any_of(blocks, [](const auto& executed) { return executed->generation_start != nullptr; })) {
     indexes.resize(node_count);
     std::iota(indexes.begin(), indexes.end(), 0);
     return indexes;
   }
-  indexes.reserve(2 * executed.block->transactions.size());
+  indexes.reserve(2 * blocks.front()->block->transactions.size());
   const auto list_group = [&](AccountId account_id) {
     if (account_id / group_size < node_count) indexes.push_back(account_id / group_size);
   };
-  AccountId next_account_id = executed.results.initial_account_count;
-  get_executed_span(executed).visit_outcomes([&](const Transaction& transaction, Outcome outcome) {
+  AccountId next_account_id = blocks.front()->results.initial_account_count;
+  const auto list_groups = [&](const Transaction& transaction, Outcome outcome) {
     visit_modified_accounts(transaction, outcome, list_group);
     // A failure changes the entry counts of its cosigners, which need not exist.
     for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) list_group(cosignature.account_id);
     if (opens_account(transaction, outcome)) list_group(next_account_id++);
-  });
+  };
+  for (const ExecutedBlockPtr& executed : blocks) get_executed_span(*executed).visit_outcomes(list_groups);
   sort_by_integer_key(std::span(indexes), std::identity());
   return indexes;
 }
@@ -63,8 +64,8 @@ uint32_t hash_group_leaves(const AccountStore& store, const IdTrieView& ids, Acc
 
 }  // namespace
 
-FinalizedTree::Update FinalizedTree::create_update(const StateTree& tree, const ExecutedBlock& executed) {
-  std::vector<uint32_t> indexes = list_changed_groups(executed, tree.get_level(group_depth).size());
+FinalizedTree::Update FinalizedTree::create_update(const StateTree& tree, std::span<const ExecutedBlockPtr> blocks) {
+  std::vector<uint32_t> indexes = list_changed_groups(blocks, tree.get_level(group_depth).size());
   Update update;
   for (uint32_t level = group_depth; level <= StateTree::root_level; level = get_next_stored_level(level)) {
     const std::span<const Hash> nodes = tree.get_level(level);

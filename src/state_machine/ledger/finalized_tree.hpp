@@ -13,7 +13,7 @@ class FinalizedTree {
   /// The accounts whose records a proof reads are aligned to this count.
   static constexpr uint32_t group_size = uint32_t{1} << group_depth;
 
-  /// The stored nodes that one block changes.
+  /// The stored nodes that consecutive blocks change.
   struct Update {
     struct Level {
       uint32_t level = 0;
@@ -23,8 +23,8 @@ class FinalizedTree {
     std::vector<Level> levels;
   };
 
-  /// `tree` is up to date with the state directly after `executed`.
-  static Update create_update(const StateTree& tree, const ExecutedBlock& executed);
+  /// `tree` is up to date with the state directly after the last of `blocks`.
+  static Update create_update(const StateTree& tree, std::span<const ExecutedBlockPtr> blocks);
 
   /// Declares the state of the up-to-date `tree` finalized.
   void reset_nodes(const StateTree& tree);

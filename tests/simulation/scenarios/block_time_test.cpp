@@ -97,7 +97,10 @@ class ForgedTimeTest : public LoadedClusterTest {
     for (ClusterMember& member : cluster.get_members()) {
       member.host.settings.wall_clock_offset = &member == &forger ? forged_offset : true_offset;
     }
-    cluster.run_for(300ms);
+    // The others replace the forger about four blocks after the first one that they refuse.
+    cluster.wait_until("the forger has blocks without custody", [&] {
+      return forger.get_number("executed_height") >= forger.get_number("available_height") + 4;
+    });
     custody_height = forger.get_number("available_height");
     true_ms = get_successor().host.get_runtime().scheduler.get_wall_time_ms();
     ASSERT_GT(forger.get_number("executed_height"), custody_height);

@@ -21,8 +21,7 @@ TEST_F(ReplayCostTest, ReplayAfterAPowerLossComputesOneRootForManyBlocks) {
   for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
   cluster.wait_until("the replay ends", [&] { return producer.get_number("finalized_height") >= block_count; });
   // A commit job computes at most one root.
-  expect_known_failure("a replay computes the state root of every block",
-                       [&] { EXPECT_LT(*job_count, block_count / 2); });
+  EXPECT_LT(*job_count, block_count / 2);
 }
 
 class ReplayBesideSnapshotsTest : public LoadedClusterTest {
