@@ -311,20 +311,23 @@ ExecutedBlockPtr RandomLedger::append_random_block() {
   std::vector<Transaction> transactions(draw_chance(15) ? 0 : draw_integer<size_t>(1, 24));
   std::vector<ExecutionResult> expected_results;
   const RulesVersion rules_version = draw_chance(get_executed_height() == 0 ? 70 : 20)
-                                         ? static_cast<RulesVersion>(draw_integer(0, 1))
+                                         ? static_cast<RulesVersion>(draw_integer(0, 2))
                                          : current_rules_version;
-  const BlockDescriptor descriptor = make_test_block(ledger_.block_keys.back(), {}, 0, rules_version)->descriptor;
+  ledger_.certified_account_count = draw_chance(20) ? model.get_account_count() - 1 : UINT32_MAX;
+  const BlockDescriptor descriptor =
+      make_test_block(ledger_.block_keys.back(), {}, 0, rules_version, ledger_.certified_account_count)->descriptor;
   for (Transaction& transaction : transactions) {
     transaction = draw_transaction(model);
     expected_results.push_back(model.execute(transaction, descriptor));
   }
-  if (!transactions.empty() && rules_version == current_rules_version) {
+  if (!transactions.empty() && descriptor.certified_account_count == UINT32_MAX) {
     const std::optional<SkipReason> reason =
         ledger_.executor->find_skip_reason(transactions.front(), descriptor.timestamp_ms);
     const auto* expected_reason = std::get_if<SkipReason>(&expected_results.front());
     RC_ASSERT(reason == (expected_reason != nullptr ? std::optional(*expected_reason) : std::nullopt));
   }
   ExecutedBlockPtr executed = ledger_.append_block(std::move(transactions), rules_version);
+  ledger_.certified_account_count = UINT32_MAX;
   RC_ASSERT(executed->results.results == expected_results);
   RC_ASSERT(executed->results.initial_account_count == models_.back().get_account_count());
   models_.push_back(std::move(model));

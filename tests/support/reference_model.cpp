@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "ledger/generation_rules.hpp"
 #include "support/reference_id_trie.hpp"
 #include "support/reference_reservations.hpp"
 #include "support/test_chain.hpp"
@@ -285,6 +286,10 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
   if (!is_format_2 && sender.mode != AccountMode::legacy) return SkipReason::format_not_accepted;
   if (payment && !is_reserved(payment->id) && sender.mode != AccountMode::ids) return SkipReason::import_required;
   if (!has_valid_fields(transaction, descriptor.rules_version)) return SkipReason::invalid_fields;
+  if (descriptor.rules_version >= RulesVersion::version_4 &&
+      find_first_target(transaction, descriptor.certified_account_count) < get_account_count()) {
+    return SkipReason::account_not_certified;
+  }
   if (expiry != nullptr) {
     const OpenReservation* entry = find_open_reservation(expiry->reservation);
     if (entry == nullptr || descriptor.timestamp_ms <= entry->expiry_time_ms) return SkipReason::not_authorized;

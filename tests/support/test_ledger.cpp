@@ -118,7 +118,7 @@ Transaction sign_test_format_2(const Hash& chain_id, Transaction transaction, Si
 }
 
 BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch,
-                         RulesVersion rules_version) {
+                         RulesVersion rules_version, uint32_t certified_account_count, uint64_t paused_ms) {
   auto block = std::make_shared<Block>();
   block->data_tree = MerkleTree(hash_transactions(transactions));
   block->descriptor = {.parent_ordering_id = parent.ordering_id,
@@ -128,6 +128,10 @@ BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transa
                        .data_root = block->data_tree.get_root(),
                        .batch_list_hash = make_test_hash(branch),
                        .rules_version = rules_version};
+  if (rules_version >= RulesVersion::version_4) {
+    block->descriptor.certified_account_count = certified_account_count;
+    block->descriptor.paused_ms = paused_ms;
+  }
   block->ordering_id = compute_ordering_id(block->descriptor);
   block->transactions = std::move(transactions);
   return block;
@@ -145,8 +149,8 @@ TestLedger::TestLedger(const ChainContext& chain, std::span<const Account> accou
 }
 
 ExecutedBlockPtr TestLedger::append_block(std::vector<Transaction> transactions, RulesVersion rules_version) {
-  ExecutedBlockPtr executed =
-      executor->execute_block(make_test_block(block_keys.back(), std::move(transactions), 0, rules_version));
+  ExecutedBlockPtr executed = executor->execute_block(make_test_block(
+      block_keys.back(), std::move(transactions), 0, rules_version, certified_account_count, paused_ms));
   committer->append_block(executed);
   block_keys.push_back(executed->block->get_key());
   return executed;

@@ -55,7 +55,8 @@ Operation add_test_currencies(AccountId sender, const Operation& operation,
 
 /// Returns the child of `parent` with `transactions`. Different values of `branch` give different ordering ids.
 BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch = 0,
-                         RulesVersion rules_version = current_rules_version);
+                         RulesVersion rules_version = current_rules_version,
+                         uint32_t certified_account_count = UINT32_MAX, uint64_t paused_ms = 0);
 
 /// An executor and a committer that start at the genesis state `accounts` of `chain`, which must outlive them.
 struct TestLedger {
@@ -73,6 +74,9 @@ struct TestLedger {
   std::unique_ptr<Committer> committer;
   /// The genesis and the executed blocks, by height.
   std::vector<BlockKey> block_keys;
+  /// The fields of the descriptors that append_block() creates.
+  uint32_t certified_account_count = UINT32_MAX;
+  uint64_t paused_ms = 0;
 };
 
 }  // namespace proofledger

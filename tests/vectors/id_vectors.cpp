@@ -62,7 +62,7 @@ class IdVectorSource {
     for (int index = 0; index < 40; ++index) {
       add_transaction(payer, Transfer{2, 1}, make_payment(fmt::format("order/{}/fee", index)));
     }
-    source_.ledger.append_block(transactions_);
+    source_.ledger.append_block(transactions_, RulesVersion::version_3);
     block_ = source_.ledger.committer->commit_block(2);
     source_.ledger.finalize(2);
     finality_ = source_.chain.make_finality_proof({block_->header});

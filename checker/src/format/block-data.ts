@@ -23,7 +23,9 @@ export interface BlockSummary {
   started_generation?: Uint64;
 }
 
+/** Without the fields that rules version 4 appends. */
 const DESCRIPTOR_SIZE = 116;
+const VERSION_4_DESCRIPTOR_SIZE = 128;
 const HEIGHT_OFFSET = 32;
 const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
@@ -143,7 +145,8 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     skipAuthorization(isFormat2);
     return hashEncodedTransaction(data.subarray(start, offset), extensionCount > 0);
   };
-  const descriptor = readBytes(DESCRIPTOR_SIZE);
+  const isVersion4 = data.readUInt8(RULES_VERSION_OFFSET) >= 3;
+  const descriptor = readBytes(isVersion4 ? VERSION_4_DESCRIPTOR_SIZE : DESCRIPTOR_SIZE);
   const transactionHashes = createRange(readCount()).flatMap(() => {
     readBytes(LANE_POSITION_SIZE);
     const hashes = createRange(readCount()).map(readTransaction);

@@ -118,7 +118,7 @@ std::optional<Height> BlockClock::find_acceptable_height(Height certified_height
     const RulesVersion version = entry != nullptr ? entry->manifest.descriptor.rules_version : current_rules_version;
     const bool is_stale = timestamp_ms + stale_age_ms < range.earliest_ms;
     // Holders of version 0.2.0 stored blocks before they checked the timestamps, so a stored block is no evidence.
-    if (is_out_of_range || (is_stale && version != current_rules_version)) break;
+    if (is_out_of_range || (is_stale && version < RulesVersion::version_3)) break;
     if (!is_stale && version == current_rules_version) {
       timely_blocks_.insert(key);
     } else if (const size_t signer_count = custody_.list_attestations(key).size(); signer_count <= faulty_count_max) {

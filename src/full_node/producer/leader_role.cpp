@@ -217,7 +217,8 @@ bool LeaderRole::append_block(const BatchPtr& only_batch) {
   OrderedBlockPtr block = create_block(
       context_.tree.get_tip(), *timestamp_ms,
       only_batch ? std::vector{only_batch}
-                 : context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())));
+                 : context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())),
+      current_rules_version, context_.pipeline.get_executor().get_finalized_account_count());
   ++block_count_;
   record_trace_event("block_created", block->block->descriptor.height, block->block->transactions.size());
   context_.holder.peers.broadcast(Channel::ordering,

@@ -70,6 +70,8 @@ constexpr RefusalReason get_refusal_reason(SkipReason reason) {
       return RefusalReason::import_required;
     case SkipReason::format_not_accepted:
       return RefusalReason::format_not_accepted;
+    case SkipReason::account_not_certified:
+      return RefusalReason::not_ready;
     // A used nonce has a receipt, except for a cancellation whose own nonce is unused while its range is not.
     case SkipReason::nonce_used:
     case SkipReason::attempt_used:

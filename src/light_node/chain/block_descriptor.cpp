@@ -22,6 +22,9 @@ void BlockDescriptor::encode_to(Writer& writer) const {
   writer.write(rules_version);
   writer.write(data_root);
   writer.write(batch_list_hash);
+  if (rules_version < RulesVersion::version_4) return;
+  writer.write(certified_account_count);
+  writer.write(paused_ms);
 }
 
 void BlockDescriptor::decode_from(Reader& reader) {
@@ -33,6 +36,11 @@ void BlockDescriptor::decode_from(Reader& reader) {
   reader.read(rules_version);
   reader.read(data_root);
   reader.read(batch_list_hash);
+  certified_account_count = 0;
+  paused_ms = 0;
+  if (rules_version < RulesVersion::version_4) return;
+  reader.read(certified_account_count);
+  reader.read(paused_ms);
 }
 
 BlockLink make_block_link(const BlockDescriptor& descriptor) {

@@ -41,9 +41,11 @@ enum class SkipReason : uint8_t {
   import_required,
   /// The transaction has format 1, and its sender is no longer a legacy wallet.
   format_not_accepted,
+  /// It names an existing account, other than its sender, at or above the block's certified_account_count.
+  account_not_certified,
 };
 constexpr SkipReason get_last_enumerator(SkipReason) {
-  return SkipReason::format_not_accepted;
+  return SkipReason::account_not_certified;
 }
 
 /// Returns the enumerator's name.

@@ -34,6 +34,7 @@ class SequentialExecutor final : public Executor {
  public:
   SequentialExecutor(const ChainContext& chain, Height height, std::shared_ptr<const IdStore> id_store)
       : chain_id_(chain.chain_id),
+        lag_max_ms_(compute_lag_max_ms(chain.genesis.proof_profile)),
         finalized_membership_(
             std::make_shared<HashedMembership>(HashedMembership{chain.membership, chain.membership_hash})),
         ids_(std::move(id_store)),
@@ -75,8 +76,7 @@ class SequentialExecutor final : public Executor {
                        get_executed_height());
     running_ = std::make_shared<RunningBlock>(
         RunningBlock{std::make_shared<ExecutedBlock>(), make_next_context(), store_.get_registry()});
-    running_->context.rules_version = block->descriptor.rules_version;
-    running_->context.timestamp_ms = block->descriptor.timestamp_ms;
+    running_->context.set_block(block->descriptor, lag_max_ms_);
     ExecutedBlock& executed = *running_->executed;
     executed.results.initial_account_count = store_.get_account_count();
     executed.results.results.reserve(block->transactions.size());
@@ -131,6 +131,11 @@ class SequentialExecutor final : public Executor {
   uint32_t get_account_count() const override {
     const auto pause = pause_execution();
     return store_.get_account_count();
+  }
+
+  uint32_t get_finalized_account_count() const override {
+    const auto pause = pause_execution();
+    return store_.get_finalized_account_count();
   }
 
   const Registry& get_executed_registry() const override {
@@ -317,6 +322,7 @@ class SequentialExecutor final : public Executor {
   }
 
   Hash chain_id_;
+  uint64_t lag_max_ms_;
   /// The membership of the block after the finalized one.
   HashedMembershipPtr finalized_membership_;
   IdOverlayView ids_;

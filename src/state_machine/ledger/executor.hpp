@@ -85,6 +85,7 @@ class Executor {
   virtual Height get_executed_height() const = 0;
   virtual Height get_finalized_height() const = 0;
   virtual uint32_t get_account_count() const = 0;
+  virtual uint32_t get_finalized_account_count() const = 0;
   virtual const Registry& get_executed_registry() const = 0;
   virtual const Registry& get_finalized_registry() const = 0;
   /// Returns the epoch of the block after the last executed one.

@@ -313,10 +313,8 @@ Status execute_segment(const ChainContext& chain, const SegmentWitness& witness,
   const Registry initial_registry = state.get_registry();
   const bool exceeds_supply = expected_totals.exceeds_supply(initial_registry);
   BlockResults results{.initial_account_count = witness.account_count};
-  TransitionContext context{.height = witness.descriptor.height,
-                            .timestamp_ms = witness.descriptor.timestamp_ms,
-                            .chain_id = chain.chain_id,
-                            .rules_version = witness.descriptor.rules_version};
+  TransitionContext context{.chain_id = chain.chain_id};
+  context.set_block(witness.descriptor, compute_lag_max_ms(chain.genesis.proof_profile));
   for (const Transaction& transaction : witness.transactions) {
     if (exceeds_supply && !state.get_registry().roles.empty()) {
       return make_error("witness_invalid", "the balances of a currency sum to more than its supply");

@@ -6,6 +6,7 @@
 #include "chain/copy_guarantee.hpp"
 #include "ledger/authority.hpp"
 #include "ledger/control_rules.hpp"
+#include "ledger/generation_rules.hpp"
 #include "ledger/id_rules.hpp"
 #include "ledger/reservation_rules.hpp"
 
@@ -210,6 +211,23 @@ Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionConte
 
 }  // namespace
 
+void TransitionContext::set_block(const BlockDescriptor& descriptor, uint64_t lag_max_ms) {
+  const bool has_finality_bounds = descriptor.rules_version >= RulesVersion::version_4;
+  const uint64_t active_time_ms = descriptor.get_active_time_ms();
+  height = descriptor.height;
+  timestamp_ms = descriptor.timestamp_ms;
+  rules_version = descriptor.rules_version;
+  certified_account_count = has_finality_bounds ? descriptor.certified_account_count : UINT32_MAX;
+  recovery_time_ms =
+      active_time_ms - std::min(active_time_ms, has_finality_bounds ? get_recovery_margin_ms(lag_max_ms) : 0);
+}
+
+uint64_t compute_lag_max_ms(const ProofProfile& profile) {
+  constexpr uint64_t consensus_lag_ms = 5000;
+  constexpr uint64_t merge_count = 20;
+  return consensus_lag_ms + (merge_count * profile.merged_child_cpu_us / 1000);
+}
+
 bool is_currency_code(const CurrencyCode& code) {
   return std::ranges::all_of(code, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
 }
@@ -253,6 +271,10 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
   if (!transaction.payment &&
       !nonce_table.can_consume_nonces(sender, get_nonce_range(transaction), context.rules_version)) {
     return SkipReason::nonce_ranges_full;
+  }
+  if (context.certified_account_count < context.account_count &&
+      find_first_target(transaction, context.certified_account_count) < context.account_count) [[unlikely]] {
+    return SkipReason::account_not_certified;
   }
   return visit_operation(
       transaction.operation,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "chain/genesis.hpp"
 #include "ledger/attempt.hpp"
 #include "ledger/block.hpp"
 #include "ledger/control_table.hpp"
@@ -50,7 +51,22 @@ struct TransitionContext {
   RulesVersion rules_version = current_rules_version;
   /// Skips a change for which adds_mixed_order_key() holds. Set only to reproduce a certified block of rules version 1.
   bool rejects_mixed_order_keys = false;
+  uint32_t certified_account_count = UINT32_MAX;
+  /// A key recovery whose due_time_ms is higher cannot be completed.
+  uint64_t recovery_time_ms = 0;
+
+  /// Sets the fields that follow from the block. `lag_max_ms` is the result of compute_lag_max_ms().
+  void set_block(const BlockDescriptor& descriptor, uint64_t lag_max_ms);
 };
+
+/// Returns by how much the active time of a block may exceed that of the released block, on a chain with `profile`. It
+/// is above the usual latency of finality, so that the active time follows the clocks.
+uint64_t compute_lag_max_ms(const ProofProfile& profile);
+/// Returns what version 4 adds to the delay of a key recovery: the active time by which the tail can lead the request
+/// when that is released, and by which the completion can lead the released block.
+constexpr uint64_t get_recovery_margin_ms(uint64_t lag_max_ms) {
+  return 2 * lag_max_ms;
+}
 
 /// Returns true if `transaction` ends the epoch when it has `result`.
 inline bool changes_membership(const Transaction& transaction, const ExecutionResult& result) {

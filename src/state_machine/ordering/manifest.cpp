@@ -61,7 +61,7 @@ void OrderedBlock::encode_to(Writer& writer) const {
 }
 
 OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std::span<const BatchPtr> batches,
-                             RulesVersion rules_version) {
+                             RulesVersion rules_version, uint32_t certified_account_count, uint64_t paused_ms) {
   size_t transaction_count = 0;
   for (const BatchPtr& hashed : batches) transaction_count += hashed->batch.transactions.size();
 
@@ -91,6 +91,10 @@ OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std:
                        .data_root = block->data_tree.get_root(),
                        .batch_list_hash = hash_values(batch_list_domain, batch_hashes),
                        .rules_version = rules_version};
+  if (rules_version >= RulesVersion::version_4) {
+    block->descriptor.certified_account_count = certified_account_count;
+    block->descriptor.paused_ms = paused_ms;
+  }
   block->ordering_id = compute_ordering_id(block->descriptor);
   ordered->block = std::move(block);
   return ordered;
@@ -111,8 +115,9 @@ Result<OrderedBlockPtr> assemble_block(const BlockDescriptor& descriptor, std::s
                       descriptor.height, change_count, weight, block_transaction_count_max);
   }
   if (transaction_count == descriptor.transaction_count) {
-    auto ordered = create_block({descriptor.height - 1, descriptor.parent_ordering_id}, descriptor.timestamp_ms,
-                                batches, descriptor.rules_version);
+    auto ordered =
+        create_block({descriptor.height - 1, descriptor.parent_ordering_id}, descriptor.timestamp_ms, batches,
+                     descriptor.rules_version, descriptor.certified_account_count, descriptor.paused_ms);
     if (ordered->block->descriptor == descriptor) return ordered;
   }
   return make_error("block_data_mismatch", "data of block {} does not match its descriptor", descriptor.height);

@@ -49,9 +49,11 @@ struct OrderedBlock {
 };
 using OrderedBlockPtr = std::shared_ptr<const OrderedBlock>;
 
-/// Creates the child of `parent` from `batches`, which must be within the block limits.
+/// Creates the child of `parent` from `batches`, which must be within the block limits. The last three arguments
+/// are the fields of BlockDescriptor; a version before 4 ignores the last two.
 OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std::span<const BatchPtr> batches,
-                             RulesVersion rules_version = current_rules_version);
+                             RulesVersion rules_version = current_rules_version,
+                             uint32_t certified_account_count = UINT32_MAX, uint64_t paused_ms = 0);
 
 /// Fails unless `batches` are exactly the data that `descriptor` commits to.
 Result<OrderedBlockPtr> assemble_block(const BlockDescriptor& descriptor, std::span<const BatchPtr> batches);

@@ -33,7 +33,7 @@ MUTATIONS = [
              "if ((is_out_of_range && !timely_blocks_.contains(key)) || ",
              [make_scenario("ForgedTimeTest.UpgradeAdmitsNoForgedBlockThatAnEarlierVersionStored")]),
     Mutation("stored-timestamp-of-earlier-rules", "src/full_node/producer/block_clock.cpp",
-             " || (is_stale && version != current_rules_version)", "",
+             " || (is_stale && version < RulesVersion::version_3)", "",
              [make_scenario("RulesVersionTest.StoredTailWithAnUncheckedTimestampIsDropped")]),
     Mutation("lock-claim-stake", "src/light_node/consensus/lock_claim_pool.cpp",
              "!context_.chain.is_quorum(context_.chain.total_stake - locked_stake)", "locked_stake != 0",
