@@ -103,6 +103,13 @@ Result<SnapshotBucketReader> SnapshotBucketReader::open(SnapshotReader& reader,
   return SnapshotBucketReader(reader, std::move(*loader));
 }
 
+Result<std::pair<AccountId, IdBucketPtr>> SnapshotBucketReader::read_bucket() {
+  return buckets_.read_bucket().and_then([this](const StoredBucket& stored) {
+    return loader_.load_bucket(stored).map(
+        [&](const IdBucketPtr& bucket) { return std::pair(stored.account_id, bucket); });
+  });
+}
+
 Result<BucketEntries> SnapshotBucketReader::read_entries() {
   Result<StoredBucket> stored = buckets_.read_bucket();
   PROOFLEDGER_RETURN_IF_ERROR(stored);

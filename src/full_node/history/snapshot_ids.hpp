@@ -38,6 +38,8 @@ class SnapshotBucketReader {
   static Result<SnapshotBucketReader> open(SnapshotReader& reader, const std::shared_ptr<IdPageDirectory>& directory);
 
   bool is_at_end() const { return buckets_.is_at_end(); }
+  /// Returns the account and the next bucket. It reads no page.
+  Result<std::pair<AccountId, IdBucketPtr>> read_bucket();
   /// Returns the entries of the next bucket.
   Result<BucketEntries> read_entries();
 
