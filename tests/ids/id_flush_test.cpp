@@ -113,6 +113,20 @@ TEST_F(IdFlushTest, BlocksThatChangeWrittenBucketsKeepTheirStates) {
   }
 }
 
+// Small blocks fill the deltas and keep most segments, and large ones split buckets into many.
+TEST_F(IdFlushTest, BucketsMatchTheirEntriesAfterBlocksOfAnySize) {
+  for (int round = 0; round < 300; ++round) {
+    ids.commit_block(round % 60 == 30 ? 1000 : 1 + (ids.random() % 8));
+    if (ids.random() % 20 == 0) flush_store({.buffer_size_max = ids.random() % 40'000});
+    ids.view->finalize(ids.height - (round % 2));
+    const IdTries tries = ids.store->pin_tries();
+    for (IdBucketCursor cursor; const IdBucketPtr bucket = cursor.advance(tries);)
+      ASSERT_EQ(bucket->get_node(), describe_bucket(bucket->read_uncached_entries()).value());
+  }
+  ids.view->finalize(ids.height);
+  expect_all_ids();
+}
+
 TEST_F(IdFlushTest, LaterBlocksDoNotKeepWrittenStatesInMemory) {
   ids.finalize_block(5000);
   IdFlush flush = ids.start_flush();

@@ -152,6 +152,14 @@ TEST(IdViewTest, MatchesModelAcrossRollbacks) {
   for (uint64_t seed = 0; seed < 10; ++seed) ViewDriver(seed).run_random_steps();
 }
 
+TEST(IdViewTest, FinalizingABlockKeepsTheTriesOfLaterOnes) {
+  IdTrieView view;
+  for (uint8_t height = 1; height <= 3; ++height) view.set_state(height, 0, {{height}}, 0, AttemptState::applied);
+  const IdNodePtr root = view.get_trie(0);
+  view.finalize(1);
+  EXPECT_EQ(view.get_trie(0), root);
+}
+
 TEST(IdViewTest, PinnedTriesIgnoreLaterBlocks) {
   ViewDriver(1).check_pinned_tries();
 }

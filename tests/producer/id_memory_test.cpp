@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "ids/id_view.hpp"
 #include "ledger/id_fixture.hpp"
 #include "producer/tail_limit.hpp"
 #include "support/known_failure.hpp"
@@ -58,7 +59,19 @@ TEST_F(IdMemoryTest, CommitOfARandomKeyDoesNotCopyItsBucket) {
   ledger.committer->commit_block(height);
   const int64_t size_per_key = (measure_heap_size() - initial_size) / int64_t{block_size};
   // That covers the outcome, the new entry and the copied path of the trie.
-  expect_known_failure("each key copies and hashes its whole bucket", [&] { EXPECT_LE(size_per_key, 1500); });
+  EXPECT_LE(size_per_key, 1500);
+}
+
+TEST(IdTrieMemoryTest, WalletWithOneKeyTakesOneSmallAllocation) {
+  constexpr uint32_t wallet_count = 20'000;
+  const auto store = std::make_shared<IdStore>();
+  const int64_t initial_size = measure_heap_size();
+  {
+    IdTrieView view(store);
+    for (uint32_t index = 0; index < wallet_count; ++index) view.set_state(1, 5 * index, {}, 0, AttemptState::applied);
+    view.finalize(1);
+  }
+  EXPECT_LE((measure_heap_size() - initial_size) / wallet_count, 170);
 }
 
 }  // namespace

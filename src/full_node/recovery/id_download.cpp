@@ -17,7 +17,7 @@ Status IdDownload::append_chunk(ByteSpan chunk, SnapshotWriter& snapshot) {
     }
     const Result<IdNode> node = describe_bucket(entries);
     PROOFLEDGER_RETURN_IF_ERROR(node);
-    PROOFLEDGER_RETURN_IF_ERROR(builder_.append_bucket(account_id, std::make_shared<const IdNode>(*node)));
+    PROOFLEDGER_RETURN_IF_ERROR(builder_.append_bucket(account_id, create_id_stub(*node)));
     const StoredPage page{*node, pages_.get_number(), pages_.append_page(entries), node->bucket_entry_count};
     snapshot.append_id_bucket({.account_id = account_id, .page = page});
     missing_entry_count_ -= entries.size();

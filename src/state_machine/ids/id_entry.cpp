@@ -1,21 +1,6 @@
 #include "ids/id_entry.hpp"
 
 namespace proofledger {
-namespace {
-
-void combine_equal_slots(std::vector<IdEntry>& entries) {
-  size_t count = 0;
-  for (const IdEntry& entry : entries) {
-    if (count != 0 && entries[count - 1].slot == entry.slot) {
-      entries[count - 1].states.add_states(entry.states);
-    } else {
-      entries[count++] = entry;
-    }
-  }
-  entries.resize(count);
-}
-
-}  // namespace
 
 IdPrefix IdPrefix::from_slot(const IdSlot& slot, uint32_t length) {
   IdPrefix prefix{.length = static_cast<uint8_t>(length)};
@@ -27,7 +12,8 @@ IdPrefix IdPrefix::from_slot(const IdSlot& slot, uint32_t length) {
 }
 
 IdPrefix IdPrefix::truncate_to_match(const IdSlot& slot) const {
-  return from_slot(bits, std::min<uint32_t>(length, count_common_bits(bits, slot)));
+  const uint32_t common_length = count_common_bits(bits, slot);
+  return common_length >= length ? *this : from_slot(bits, common_length);
 }
 
 IdPrefix IdPrefix::append_bit(bool bit) const {
@@ -57,24 +43,37 @@ AttemptStates find_states(IdEntrySpan entries, const IdSlot& slot) {
 }
 
 IdEntries merge_entries(IdEntrySpan left, IdEntrySpan right) {
-  if (left.size() < right.size()) std::swap(left, right);
   IdEntries merged;
   merged.reserve(left.size() + right.size());
-  for (const IdEntry& entry : right) {
-    auto next = std::ranges::lower_bound(left, entry.slot, SlotLess(), &IdEntry::slot);
-    merged.insert(merged.end(), left.begin(), next);
-    merged.push_back(entry);
-    if (next != left.end() && next->slot == entry.slot) merged.back().states.add_states(next++->states);
-    left = {next, left.end()};
-  }
-  merged.insert(merged.end(), left.begin(), left.end());
+  append_merged_entries(left, right, merged);
   return merged;
 }
 
-IdEntries normalize_entries(std::vector<IdEntry> entries) {
+void append_merged_entries(IdEntrySpan left, IdEntrySpan right, IdEntries& output) {
+  if (left.size() < right.size()) std::swap(left, right);
+  for (const IdEntry& entry : right) {
+    // A linear search mispredicts one branch, and the entries that it passes are copied anyway.
+    auto next = std::ranges::find_if(left, [&](const IdEntry& other) { return !SlotLess()(other.slot, entry.slot); });
+    output.insert(output.end(), left.begin(), next);
+    output.push_back(entry);
+    if (next != left.end() && !SlotLess()(entry.slot, next->slot)) output.back().states.add_states(next++->states);
+    left = {next, left.end()};
+  }
+  output.insert(output.end(), left.begin(), left.end());
+}
+
+IdEntrySpan normalize_entries(std::span<IdEntry> entries) {
+  if (entries.size() <= 1) return entries;
   std::ranges::sort(entries, SlotLess(), &IdEntry::slot);
-  combine_equal_slots(entries);
-  return entries;
+  size_t count = 0;
+  for (const IdEntry& entry : entries) {
+    if (count != 0 && entries[count - 1].slot == entry.slot) {
+      entries[count - 1].states.add_states(entry.states);
+    } else {
+      entries[count++] = entry;
+    }
+  }
+  return entries.first(count);
 }
 
 }  // namespace proofledger

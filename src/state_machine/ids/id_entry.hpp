@@ -130,8 +130,10 @@ AttemptStates find_states(IdEntrySpan entries, const IdSlot& slot);
 
 /// Returns the union of the used states. A state that both arguments use must be equal in both.
 IdEntries merge_entries(IdEntrySpan left, IdEntrySpan right);
+/// Appends that union to `output`, which must not contain the arguments.
+void append_merged_entries(IdEntrySpan left, IdEntrySpan right, IdEntries& output);
 
-/// Sorts `entries`, and merges those with equal slots.
-IdEntries normalize_entries(std::vector<IdEntry> entries);
+/// Sorts `entries`, and merges those with equal slots. Returns the result, which is at their start.
+IdEntrySpan normalize_entries(std::span<IdEntry> entries);
 
 }  // namespace proofledger

@@ -48,13 +48,12 @@ IdHashBatch::Operand IdHashBatch::add_subtree(IdEntrySpan entries, Hash& output)
   }
   const IdPrefix prefix = compute_common_prefix(entries);
   const auto [left, right] = split_entries(entries, prefix);
-  auto& [left_hash, right_hash] = child_hashes_.emplace_back();
-  return add_branch(prefix, add_subtree(left, left_hash), add_subtree(right, right_hash), output);
+  return add_branch(prefix, add_subtree(left, allocate_hash()), add_subtree(right, allocate_hash()), output);
 }
 
 IdHashBatch::Operand IdHashBatch::add_branch(const IdPrefix& prefix, Operand left, Operand right, Hash& output) {
   const uint32_t child_level = std::max(left.level, right.level);
-  if (branches_.size() <= child_level) branches_.resize(child_level + 1);
+  while (branches_.size() <= child_level) branches_.emplace_back().reserve(lane_count);
   branches_[child_level].push_back({left.hash, right.hash, &output, prefix});
   return {&output, child_level + 1};
 }

@@ -26,6 +26,8 @@ class IdHashBatch {
   /// Adds the trie of `entries`, which must not be empty. They may be freed afterwards.
   Operand add_subtree(IdEntrySpan entries, Hash& output);
   Operand add_branch(const IdPrefix& prefix, Operand left, Operand right, Hash& output);
+  /// Returns an output that is valid until the end of compute_hashes().
+  Hash& allocate_hash() { return child_hashes_.emplace_back(); }
   void compute_hashes();
 
  private:
@@ -55,7 +57,7 @@ class IdHashBatch {
   /// By level, from 1.
   std::vector<std::vector<Branch>> branches_;
   /// The hashes inside the subtrees.
-  std::deque<std::array<Hash, 2>> child_hashes_;
+  std::deque<Hash> child_hashes_;
 };
 
 Hash hash_id_branch(const IdPrefix& prefix, const Hash& left_hash, const Hash& right_hash);

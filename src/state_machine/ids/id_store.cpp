@@ -1,14 +1,34 @@
 #include "ids/id_store.hpp"
 
+#include "base/prefetch.hpp"
 #include "ids/id_page_file.hpp"
 
 namespace proofledger {
 
+const IdTries::Roots* IdTries::find_roots(AccountId account_id) const {
+  const size_t chunk_index = account_id / chunk_account_count;
+  if (chunk_index >= chunks_.size() || !chunks_[chunk_index]) return nullptr;
+  return &(*chunks_[chunk_index])[account_id % chunk_account_count / Roots::index_count];
+}
+
 const IdNodePtr& IdTries::get_root(AccountId account_id) const {
   static const IdNodePtr empty_root;
-  const size_t chunk_index = account_id / chunk_account_count;
-  if (chunk_index >= chunks_.size() || !chunks_[chunk_index]) return empty_root;
-  return (*chunks_[chunk_index])[account_id % chunk_account_count];
+  const Roots* roots = find_roots(account_id);
+  const IdNodePtr* root = roots == nullptr ? nullptr : roots->find_value(account_id % Roots::index_count);
+  return root == nullptr ? empty_root : *root;
+}
+
+void IdTries::prefetch_roots(std::span<const AccountId> account_ids) const {
+  for (const AccountId account_id : account_ids) {
+    if (account_id / chunk_account_count < chunks_.size()) prefetch_address(&chunks_[account_id / chunk_account_count]);
+  }
+  for (const AccountId account_id : account_ids) {
+    if (const Roots* roots = find_roots(account_id)) prefetch_bytes(roots, sizeof(Roots));
+  }
+  for (const AccountId account_id : account_ids) {
+    if (const Roots* roots = find_roots(account_id))
+      prefetch_bytes(roots->get_values().data(), roots->get_values().size_bytes());
+  }
 }
 
 IdNodePtr IdTries::set_root(AccountId account_id, IdNodePtr root) {
@@ -16,16 +36,24 @@ IdNodePtr IdTries::set_root(AccountId account_id, IdNodePtr root) {
   chunks_.resize(std::max(chunks_.size(), chunk_index + 1));
   is_exclusive_.resize(chunks_.size());
   std::shared_ptr<Chunk>& chunk = chunks_[chunk_index];
-  if (!is_exclusive_[chunk_index]) chunk = chunk ? std::make_shared<Chunk>(*chunk) : std::make_shared<Chunk>();
+  if (!chunk) {
+    chunk = std::make_shared<Chunk>();
+  } else if (!is_exclusive_[chunk_index]) {
+    for (const Roots& roots : *chunk) {
+      for (const IdNodePtr& shared_root : roots.get_values()) prefetch_bytes(shared_root.get(), sizeof(SharedIdNode));
+    }
+    chunk = std::make_shared<Chunk>(*chunk);
+  }
   is_exclusive_[chunk_index] = true;
-  return std::exchange((*chunk)[account_id % chunk_account_count], std::move(root));
+  Roots& roots = (*chunk)[account_id % chunk_account_count / Roots::index_count];
+  return std::exchange(roots.get_or_insert_value(account_id % Roots::index_count), std::move(root));
 }
 
 std::optional<AccountId> IdTries::find_next_account(uint64_t first_id) const {
   for (uint64_t account_id = first_id; account_id < chunks_.size() * chunk_account_count;) {
-    const std::shared_ptr<Chunk>& chunk = chunks_[account_id / chunk_account_count];
-    if (chunk && (*chunk)[account_id % chunk_account_count]) return static_cast<AccountId>(account_id);
-    account_id += chunk ? 1 : chunk_account_count - account_id % chunk_account_count;
+    if (get_root(static_cast<AccountId>(account_id))) return static_cast<AccountId>(account_id);
+    const bool has_chunk = chunks_[account_id / chunk_account_count] != nullptr;
+    account_id += has_chunk ? 1 : chunk_account_count - (account_id % chunk_account_count);
   }
   return std::nullopt;
 }
@@ -103,25 +131,34 @@ void IdStore::prefetch_pages(std::span<const AccountSlot> slots) const try {
 
 std::vector<AttemptStates> IdStore::read_states(std::span<const AccountSlot> slots) const {
   // The reads that one thread queues at the disk.
-  constexpr size_t window_size = 64;
+  constexpr size_t window_size = IdTries::prefetch_count_max;
   std::vector<AttemptStates> states;
   states.reserve(slots.size());
   while (!slots.empty()) {
     const auto window = slots.first(std::min(window_size, slots.size()));
     slots = slots.subspan(window.size());
+    std::array<AccountId, window_size> account_ids{};
+    std::ranges::transform(window, account_ids.begin(), &AccountSlot::account_id);
+    std::array<IdPathCursor, window_size> cursors;
     std::array<IdNodePtr, window_size> roots;
     std::unique_lock lock(mutex_);
-    for (size_t index = 0; index < window.size(); ++index) roots[index] = tries_.get_root(window[index].account_id);
-    lock.unlock();
-    std::array<const IdBucket*, window_size> buckets{};
+    tries_.prefetch_roots(std::span(account_ids).first(window.size()));
     for (size_t index = 0; index < window.size(); ++index) {
-      buckets[index] = find_id_bucket(roots[index], window[index].slot);
-      const IdPage page = buckets[index] == nullptr ? IdPage() : buckets[index]->get_page();
+      cursors[index] = {tries_.get_root(account_ids[index]).get(), &window[index].slot};
+      if (cursors[index].node != nullptr) prefetch_bytes(cursors[index].node, sizeof(IdBranch));
+    }
+    for (size_t index = 0; index < window.size(); ++index) roots[index] = cursors[index].node;
+    lock.unlock();
+    const auto paths = std::span(cursors).first(window.size());
+    descend_id_paths(paths, /*prefetches_siblings=*/false);
+    for (const IdPathCursor& path : paths) {
+      if (path.node == nullptr) continue;
+      const IdBucket::StorageView storage = get_bucket(*path.node)->get_storage_view();
+      const IdPage& page = storage.get_page();
       if (page.file && !page.file->is_page_cached(page.offset)) page.file->start_read(page.offset, page.entry_count);
     }
-    for (size_t index = 0; index < window.size(); ++index) {
-      states.push_back(buckets[index] == nullptr ? AttemptStates() : buckets[index]->read_states(window[index].slot));
-    }
+    for (const IdPathCursor& path : paths)
+      states.push_back(path.node == nullptr ? AttemptStates() : get_bucket(*path.node)->read_states(*path.slot));
   }
   return states;
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/sparse_array.hpp"
 #include "chain/outcome.hpp"
 #include "ids/id_trie.hpp"
 
@@ -27,7 +28,11 @@ struct IdChange {
 /// The id tries of all accounts. Copies share their nodes and the chunks of the table.
 class IdTries {
  public:
+  static constexpr size_t prefetch_count_max = 64;
+
   const IdNodePtr& get_root(AccountId account_id) const;
+  /// Starts to load the table entries of `account_ids`, which should be at most prefetch_count_max.
+  void prefetch_roots(std::span<const AccountId> account_ids) const;
   /// Returns the previous root.
   IdNodePtr set_root(AccountId account_id, IdNodePtr root);
   /// Returns the first account from `first_id` on whose trie is not empty.
@@ -40,9 +45,13 @@ class IdTries {
   IdTries& operator=(IdTries&&) = default;
 
  private:
+  using Roots = SparseArray<IdNodePtr>;
   /// After a copy, the first change of a chunk raises the reference count of each of its roots.
   static constexpr size_t chunk_account_count = 128;
-  using Chunk = std::array<IdNodePtr, chunk_account_count>;
+  using Chunk = std::array<Roots, chunk_account_count / Roots::index_count>;
+
+  /// Returns null if the chunk of `account_id` is null.
+  const Roots* find_roots(AccountId account_id) const;
 
   /// A chunk without tries is null.
   std::vector<std::shared_ptr<Chunk>> chunks_;

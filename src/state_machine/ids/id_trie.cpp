@@ -1,25 +1,14 @@
 #include "ids/id_trie.hpp"
 
-#include "ids/id_page_file.hpp"
+#include "base/prefetch.hpp"
+#include "ids/id_trie_tasks.hpp"
 
 namespace proofledger {
 namespace {
 
-static_assert(id_bucket_entry_count_max <= UINT8_MAX);
-
-/// A mutex in each bucket would add a quarter to its size.
-[[nodiscard]] std::unique_lock<std::mutex> lock_storage(const IdBucket& bucket) {
-  static std::array<std::mutex, 64> mutexes;
-  return std::unique_lock(mutexes[bucket.hash.bytes[0] % mutexes.size()]);
-}
-
-IdEntries merge_page(const IdBucket& bucket, IdEntrySpan page_entries, IdEntrySpan buffer) {
-  return merge_entries(select_by_prefix(page_entries, bucket.prefix), buffer);
-}
-
 /// Calls `visit` for each bucket whose prefix starts with `prefix`, or is the start of it.
 template <typename Visitor>
-void visit_overlapping_buckets(const IdNode& node, const IdPrefix& prefix, const Visitor& visit) {
+void visit_overlapping_buckets(const SharedIdNode& node, const IdPrefix& prefix, const Visitor& visit) {
   if (!node.prefix.starts_with(prefix) && !prefix.starts_with(node.prefix)) return;
   const IdBranch* branch = get_branch(node);
   if (branch == nullptr) return visit(static_cast<const IdBucket&>(node));
@@ -30,52 +19,8 @@ void visit_overlapping_buckets(const IdNode& node, const IdPrefix& prefix, const
   }
 }
 
-/// Sets `node`. `entries` are the union of `buffer` and the matching entries of `page`.
-IdHashBatch::Operand build_subtree(IdEntrySpan entries, const IdPage& page, IdEntrySpan buffer, IdNodePtr& node,
-                                   IdHashBatch& batch) {
-  const IdPrefix prefix = compute_common_prefix(entries);
-  if (entries.size() <= id_bucket_entry_count_max) {
-    const bool needs_page = page.file && !std::ranges::equal(entries, buffer);
-    auto bucket =
-        std::make_shared<IdBucket>(IdNode{{}, prefix, static_cast<uint8_t>(entries.size())},
-                                   IdBucket::Storage{needs_page ? page : IdPage(), {buffer.begin(), buffer.end()}});
-    const IdHashBatch::Operand hash = batch.add_subtree(entries, bucket->hash);
-    node = std::move(bucket);
-    return hash;
-  }
-  const auto halves = split_entries(entries, prefix);
-  const auto buffers = split_entries(buffer, prefix);
-  const auto branch = std::make_shared<IdBranch>(IdBranch{{.prefix = prefix}, {}});
-  node = branch;
-  return batch.add_branch(prefix, build_subtree(halves[0], page, buffers[0], branch->children[0], batch),
-                          build_subtree(halves[1], page, buffers[1], branch->children[1], batch), branch->hash);
-}
-
-/// Enough to fill the SIMD lanes, and to outweigh the start of a task. A smaller batch stays on the calling thread.
-constexpr size_t task_slot_count_min = 64;
-
-/// Calls run_part(part, batch) for each of `parts`, in tasks that share a batch. A part has get_slot_count().
-template <typename Part, typename Function>
-void run_parts(std::vector<Part>& parts, WorkerPool& workers, const Function& run_part,
-               size_t slot_count_min = task_slot_count_min) {
-  std::vector<size_t> task_ends;
-  for (size_t index = 0, slot_count = 0; index < parts.size(); ++index) {
-    slot_count += parts[index].get_slot_count();
-    if (slot_count < slot_count_min && index + 1 < parts.size()) continue;
-    task_ends.push_back(index + 1);
-    slot_count = 0;
-  }
-  workers.run_tasks(task_ends.size(), [&](size_t task_index) {
-    IdHashBatch batch;
-    for (size_t index = task_index == 0 ? 0 : task_ends[task_index - 1]; index < task_ends[task_index]; ++index) {
-      run_part(parts[index], batch);
-    }
-    batch.compute_hashes();
-  });
-}
-
 struct ExtractedPart {
-  const IdNode* node;
+  const SharedIdNode* node;
   std::span<const IdSlot> slots;
   PartialIdTrie::Node* partial;
 
@@ -102,127 +47,72 @@ void extract_branches(const ExtractedPart& part, size_t slot_count_max, const Vi
   }
 }
 
-/// Returns the branch that replaces `old_branch` for `entries`, without their changes and without its hash.
-std::shared_ptr<IdBranch> copy_branch(const IdNodePtr& old_branch, IdEntrySpan entries) {
-  auto branch = std::make_shared<IdBranch>();
-  branch->prefix = old_branch->prefix.truncate_to_match(entries.front().slot).truncate_to_match(entries.back().slot);
-  if (branch->prefix.length == old_branch->prefix.length) {
-    branch->children = get_branch(*old_branch)->children;
-  } else {
-    branch->children[get_slot_bit(old_branch->prefix.bits, branch->prefix.length) ? 1 : 0] = old_branch;
-  }
-  return branch;
+/// Moves `cursor` to a child, or to null. Returns false if it has ended at a bucket or at null.
+bool descend_one_level(IdPathCursor& cursor) {
+  const IdBranch* branch = cursor.node == nullptr ? nullptr : get_branch(*cursor.node);
+  if (branch == nullptr) return false;
+  const bool is_inside = branch->prefix.matches(*cursor.slot);
+  cursor.node = is_inside ? branch->children[get_slot_bit(*cursor.slot, branch->prefix.length) ? 1 : 0].get() : nullptr;
+  return is_inside;
 }
 
-/// Replaces `node` by its new version.
-IdHashBatch::Operand update_node(IdNodePtr& node, IdEntrySpan entries, IdHashBatch& batch) {
-  if (entries.empty()) return {&node->hash};
-  if (!node) return build_subtree(entries, {}, entries, node, batch);
-  if (get_branch(*node) == nullptr) {
-    const auto& bucket = static_cast<const IdBucket&>(*node);
-    IdBucket::Storage storage = bucket.get_storage();
-    storage.buffer = merge_entries(storage.buffer, entries);
-    if (!storage.page.file) return build_subtree(storage.buffer, {}, storage.buffer, node, batch);
-    return build_subtree(bucket.read_entries(storage), storage.page, storage.buffer, node, batch);
-  }
-  const std::shared_ptr<IdBranch> branch = copy_branch(node, entries);
-  node = branch;
-  const auto halves = split_entries(entries, branch->prefix);
-  return batch.add_branch(branch->prefix, update_node(branch->children[0], halves[0], batch),
-                          update_node(branch->children[1], halves[1], batch), branch->hash);
-}
+}  // namespace
 
-struct UpdatedPart {
-  IdNodePtr* node;
-  IdEntrySpan entries;
-
-  size_t get_slot_count() const { return entries.size(); }
-};
-
-/// Replaces the branches above the subtrees with few entries, and leaves those subtrees to `parts`. Appends the new
-/// branches to `branches`, children first.
-void split_update(const UpdatedPart& part, std::vector<UpdatedPart>& parts, std::vector<IdBranch*>& branches) {
-  const auto& [node, entries] = part;
-  if (entries.empty()) return;
-  if (entries.size() <= task_slot_count_min || !*node || get_branch(**node) == nullptr) return parts.push_back(part);
-  const std::shared_ptr<IdBranch> branch = copy_branch(*node, entries);
-  *node = branch;
-  const auto halves = split_entries(entries, branch->prefix);
-  for (const size_t side : {0, 1}) split_update({&branch->children[side], halves[side]}, parts, branches);
-  branches.push_back(branch.get());
+IdNode create_bucket_node(IdEntrySpan entries) {
+  return {hash_id_subtree(entries), compute_common_prefix(entries), static_cast<uint8_t>(entries.size())};
 }
 
 void hash_branch(IdBranch& branch) {
   branch.hash = hash_id_branch(branch.prefix, branch.children[0]->hash, branch.children[1]->hash);
 }
 
-}  // namespace
-
-AttemptStates IdBucket::read_states(const IdSlot& slot) const {
-  auto lock = lock_storage(*this);
-  AttemptStates states = find_states(storage_.buffer, slot);
-  const IdPage page = storage_.page;
-  lock.unlock();
-  if (page.file) states.add_states(find_states(*page.file->read_cached_page(page.offset, page.entry_count), slot));
-  return prefix.matches(slot) ? states : AttemptStates();
-}
-
-IdEntries IdBucket::read_entries(const Storage& storage) const {
-  const IdPage& page = storage.page;
-  if (!page.file) return storage.buffer;
-  return merge_page(*this, *page.file->read_cached_page(page.offset, page.entry_count), storage.buffer);
-}
-
-IdEntries IdBucket::read_uncached_entries() const {
-  auto [page, buffer] = get_storage();
-  return page.file ? merge_page(*this, page.file->read_page(page.offset, page.entry_count), buffer) : std::move(buffer);
-}
-
-IdBucket::Storage IdBucket::get_storage() const {
-  const auto lock = lock_storage(*this);
-  return storage_;
-}
-
-IdPage IdBucket::get_page() const {
-  const auto lock = lock_storage(*this);
-  return storage_.page;
-}
-
-void IdBucket::replace_page(const IdPage& page, IdEntrySpan written_states) const {
-  const auto lock = lock_storage(*this);
-  IdEntries buffer;
-  for (IdEntry entry : storage_.buffer) {
-    entry.states.remove_states(find_states(written_states, entry.slot));
-    if (!entry.states.is_unused()) buffer.push_back(entry);
-  }
-  if (storage_.page.file || buffer != storage_.buffer) storage_ = {page, std::move(buffer)};
-}
-
-IdNode create_bucket_node(IdEntrySpan entries) {
-  return {hash_id_subtree(entries), compute_common_prefix(entries), static_cast<uint8_t>(entries.size())};
-}
-
 IdNodePtr create_id_branch(const IdPrefix& prefix, IdNodePtr left, IdNodePtr right) {
-  const auto branch = std::make_shared<IdBranch>(IdBranch{{.prefix = prefix}, {std::move(left), std::move(right)}});
+  auto* branch = new IdBranch(prefix);
+  branch->children = {std::move(left), std::move(right)};
   hash_branch(*branch);
   return branch;
 }
 
 const IdBucket* find_id_bucket(const IdNodePtr& root, const IdSlot& slot) {
-  if (!root) return nullptr;
-  const IdNode* node = root.get();
-  while (const IdBranch* branch = get_branch(*node)) {
-    if (!branch->prefix.matches(slot)) return nullptr;
-    node = branch->children[get_slot_bit(slot, branch->prefix.length) ? 1 : 0].get();
+  IdPathCursor cursor{root.get(), &slot};
+  while (descend_one_level(cursor)) continue;
+  return static_cast<const IdBucket*>(cursor.node);
+}
+
+void descend_id_paths(std::span<IdPathCursor> cursors, bool prefetches_siblings) {
+  std::vector<IdPathCursor*> moving_cursors;
+  moving_cursors.reserve(cursors.size());
+  for (IdPathCursor& cursor : cursors) {
+    if (cursor.node == nullptr) continue;
+    prefetch_bytes(cursor.node, sizeof(IdBranch));
+    moving_cursors.push_back(&cursor);
   }
-  return static_cast<const IdBucket*>(node);
+  std::vector<const IdBucket*> buckets;
+  buckets.reserve(moving_cursors.size());
+  while (!moving_cursors.empty()) {
+    std::erase_if(moving_cursors, [&](IdPathCursor* cursor) {
+      const SharedIdNode& node = *cursor->node;
+      if (const IdBucket* bucket = get_bucket(node)) {
+        if (buckets.empty() || buckets.back() != bucket) buckets.emplace_back(bucket)->prefetch_base();
+        return true;
+      }
+      if (!descend_one_level(*cursor)) return true;
+      if (prefetches_siblings) {
+        for (const IdNodePtr& child : get_branch(node)->children) prefetch_bytes(child.get(), sizeof(IdBranch));
+      } else {
+        prefetch_bytes(cursor->node, sizeof(IdBranch));
+      }
+      return false;
+    });
+  }
+  for (const IdBucket* bucket : buckets) bucket->prefetch_entries();
 }
 
 IdBucketPtr find_next_id_bucket(const IdNodePtr& root, const std::optional<IdSlot>& previous_bits) {
   if (!root) return nullptr;
   const IdBranch* branch = get_branch(*root);
   if (branch == nullptr) {
-    return previous_bits < root->prefix.bits ? std::static_pointer_cast<const IdBucket>(root) : nullptr;
+    return previous_bits < root->prefix.bits ? get_bucket(*root) : nullptr;
   }
   IdBucketPtr bucket;
   if (previous_bits < root->prefix.append_bit(true).bits)
@@ -231,7 +121,7 @@ IdBucketPtr find_next_id_bucket(const IdNodePtr& root, const std::optional<IdSlo
 }
 
 // Buckets split, but never merge. So what an overlapping bucket has in its page is among the entries of `written`.
-void adopt_id_page(const IdNode& root, const IdBucket& written, const IdPage& page) {
+void adopt_id_page(const SharedIdNode& root, const IdBucket& written, const IdPage& page) {
   const IdEntries written_states = written.get_storage().buffer;
   visit_overlapping_buckets(root, written.prefix,
                             [&](const IdBucket& bucket) { bucket.replace_page(page, written_states); });
@@ -242,27 +132,6 @@ AttemptStates read_id_states(const IdNodePtr& root, const IdSlot& slot) {
   return bucket == nullptr ? AttemptStates() : bucket->read_states(slot);
 }
 
-void add_id_entries(std::span<IdTrieUpdate> updates, WorkerPool& workers) {
-  std::vector<UpdatedPart> parts;
-  std::vector<IdBranch*> branches;
-  for (IdTrieUpdate& update : updates) split_update({&update.root, update.entries}, parts, branches);
-  run_parts(parts, workers,
-            [](const UpdatedPart& part, IdHashBatch& batch) { update_node(*part.node, part.entries, batch); });
-  for (IdBranch* branch : branches) hash_branch(*branch);
-}
-
-void release_id_tries(std::vector<ReplacedTrie> tries, WorkerPool& workers) {
-  constexpr size_t slot_count_min = 8 * task_slot_count_min;
-  for (size_t index = 0; index < tries.size(); ++index) {
-    if (!tries[index].root || tries[index].slot_count <= slot_count_min) continue;
-    const ReplacedTrie large = std::exchange(tries[index], {});
-    if (const IdBranch* branch = get_branch(*large.root)) {
-      for (const IdNodePtr& child : branch->children) tries.push_back({child, large.slot_count / 2});
-    }
-  }
-  run_parts(tries, workers, [](ReplacedTrie& trie, IdHashBatch& /*batch*/) { trie.root.reset(); }, slot_count_min);
-}
-
 std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests, WorkerPool& workers) {
   std::vector<PartialIdTrie::Node> roots(requests.size());
   std::vector<ExtractedPart> parts;
@@ -270,14 +139,23 @@ std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests,
     auto& [root, slots] = requests[index];
     if (root == nullptr) continue;
     slots = sort_slots(slots);
-    extract_branches({root, slots, &roots[index]}, task_slot_count_min,
+    extract_branches({root, slots, &roots[index]}, id_task_slot_count_min,
                      [&](const ExtractedPart& part) { parts.push_back(part); });
   }
-  run_parts(parts, workers, [](const ExtractedPart& subtree, IdHashBatch& batch) {
-    extract_branches(subtree, 0, [&](const ExtractedPart& part) {
-      const auto& bucket = static_cast<const IdBucket&>(*part.node);
-      part.partial->assign_entries(bucket.read_entries(bucket.get_storage()), part.slots, batch);
-    });
+  run_id_tasks(parts, workers, [](std::span<const ExtractedPart> subtrees) {
+    std::vector<IdPathCursor> cursors;
+    for (const ExtractedPart& subtree : subtrees) {
+      for (const IdSlot& slot : subtree.slots) cursors.push_back({subtree.node, &slot});
+    }
+    descend_id_paths(cursors, /*prefetches_siblings=*/true);
+    IdHashBatch batch;
+    for (const ExtractedPart& subtree : subtrees) {
+      extract_branches(subtree, 0, [&](const ExtractedPart& part) {
+        const IdBucket& bucket = *get_bucket(*part.node);
+        part.partial->assign_entries(bucket.read_entries(bucket.get_storage()), part.slots, batch);
+      });
+    }
+    batch.compute_hashes();
   });
   return {std::make_move_iterator(roots.begin()), std::make_move_iterator(roots.end())};
 }

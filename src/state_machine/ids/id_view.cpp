@@ -3,6 +3,7 @@
 #include "base/assert.hpp"
 #include "base/hex.hpp"
 #include "base/radix_sort.hpp"
+#include "ids/id_trie_update.hpp"
 
 namespace proofledger {
 namespace {
@@ -15,39 +16,44 @@ void shrink_table(Table& table) {
   if (table.bucket_count() > retained_bucket_count && table.size() < table.bucket_count() / 8) table.rehash(0);
 }
 
-/// Returns the last of `blocks`, after appending one unless its height is `height`.
 template <typename Blocks>
-typename Blocks::reference open_block(Blocks& blocks, Height height) {
+void append_change(Blocks& blocks, Height height, const IdChange& change) {
   if (blocks.empty() || blocks.back().height < height) blocks.push_back({.height = height});
   PROOFLEDGER_ASSERT(blocks.back().height == height, "an id changes at height {} after one at height {}", height,
                      blocks.back().height);
-  return blocks.back();
+  blocks.back().changes.push_back(change);
 }
 
-/// Removes a change from the last of `blocks`, and that block if it becomes empty. Returns the change's position.
+/// Removes a change from the last of `blocks`, and that block if it becomes empty. Returns false if it is not there.
 template <typename Blocks>
-size_t remove_change(Blocks& blocks, Height height, const AccountSlot& key, uint32_t index) {
-  PROOFLEDGER_ASSERT(!blocks.empty() && blocks.back().height == height, "height {} does not have the newest id change",
-                     height);
+bool try_remove_change(Blocks& blocks, Height height, const AccountSlot& key, uint32_t index) {
+  if (blocks.empty()) return false;
+  PROOFLEDGER_ASSERT(blocks.back().height == height, "height {} does not have the newest id change", height);
   auto& changes = blocks.back().changes;
   const auto change = std::find_if(changes.rbegin(), changes.rend(),
                                    [&](const IdChange& other) { return other.key == key && other.index == index; });
-  PROOFLEDGER_ASSERT(change != changes.rend(), "block {} did not set state {} of id slot {} of account {}", height,
-                     index, format_hex(key.slot), key.account_id);
-  const auto position = static_cast<size_t>(changes.rend() - change) - 1;
+  if (change == changes.rend()) return false;
   changes.erase(std::prev(change.base()));
   if (changes.empty()) blocks.pop_back();
-  return position;
+  return true;
 }
 
-IdEntries convert_to_entries(std::span<const IdChange> changes) {
-  std::vector<IdEntry> entries;
-  entries.reserve(changes.size());
-  for (const IdChange& change : changes) {
-    if (entries.empty() || entries.back().slot != change.key.slot) entries.push_back({.slot = change.key.slot});
-    entries.back().states.set_state(change.index, change.state);
+void assert_change_exists(bool exists, Height height, const AccountSlot& key, uint32_t index) {
+  PROOFLEDGER_ASSERT(exists, "block {} did not set state {} of id slot {} of account {}", height, index,
+                     format_hex(key.slot), key.account_id);
+}
+
+/// Calls visit(window) for consecutive parts of `changed_tries`, after it has started to load their roots in `tries`.
+template <typename ChangedTrie, typename Visitor>
+void visit_prefetched_windows(const IdTries& tries, std::span<ChangedTrie> changed_tries, const Visitor& visit) {
+  std::array<AccountId, IdTries::prefetch_count_max> account_ids{};
+  while (!changed_tries.empty()) {
+    const auto window = changed_tries.first(std::min(account_ids.size(), changed_tries.size()));
+    changed_tries = changed_tries.subspan(window.size());
+    std::ranges::transform(window, account_ids.begin(), &ChangedTrie::account_id);
+    tries.prefetch_roots(std::span(account_ids).first(window.size()));
+    visit(window);
   }
-  return normalize_entries(std::move(entries));
 }
 
 }  // namespace
@@ -72,13 +78,14 @@ AttemptState IdOverlayView::read_state(const AccountSlot& key, uint32_t index,
 
 void IdOverlayView::set_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index,
                               AttemptState state) {
-  open_block(unfinalized_blocks_, height).changes.push_back({{account_id, slot}, static_cast<uint8_t>(index), state});
+  append_change(unfinalized_blocks_, height, {{account_id, slot}, static_cast<uint8_t>(index), state});
   entries_[{account_id, slot}].executed.set_state(index, state);
 }
 
 void IdOverlayView::unset_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index) {
-  remove_change(unfinalized_blocks_, height, {account_id, slot}, index);
-  erase_state({account_id, slot}, index);
+  const AccountSlot key{account_id, slot};
+  assert_change_exists(try_remove_change(unfinalized_blocks_, height, key, index), height, key, index);
+  erase_state(key, index);
 }
 
 void IdOverlayView::finalize(Height height) {
@@ -104,8 +111,18 @@ void IdOverlayView::erase_state(const AccountSlot& key, uint32_t index) {
   if (entry->second.executed.is_unused()) entries_.erase(entry);
 }
 
+// It hashes nothing, because undoing a block may read a state between any two changes.
 AttemptState IdTrieView::get_state(AccountId account_id, const IdSlot& slot, uint32_t index) const {
-  return read_id_states(update_trie(account_id), slot).get_state(index);
+  if (!pending_states_) {
+    pending_states_.emplace();
+    for (const ChangedBlock& block : pending_blocks_) {
+      for (const IdChange& change : block.changes) (*pending_states_)[change.key].set_state(change.index, change.state);
+    }
+  }
+  AttemptStates states = read_id_states(get_hashed_root(account_id), slot);
+  if (const auto pending = pending_states_->find({account_id, slot}); pending != pending_states_->end())
+    states.add_states(pending->second);
+  return states.get_state(index);
 }
 
 AttemptState IdTrieView::get_finalized_state(AccountId account_id, const IdSlot& slot, uint32_t index) const {
@@ -114,103 +131,133 @@ AttemptState IdTrieView::get_finalized_state(AccountId account_id, const IdSlot&
 
 void IdTrieView::set_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index,
                            AttemptState state) {
-  auto& changes = open_block(versions_[account_id], height).changes;
-  if (changes.empty()) {
-    auto block = std::ranges::lower_bound(blocks_, height, {}, &ChangedBlock::height);
-    if (block == blocks_.end() || block->height != height) block = blocks_.insert(block, {.height = height});
-    block->account_ids.push_back(account_id);
-  }
-  changes.push_back({{account_id, slot}, static_cast<uint8_t>(index), state});
+  append_change(pending_blocks_, height, {{account_id, slot}, static_cast<uint8_t>(index), state});
+  if (pending_states_) (*pending_states_)[{account_id, slot}].set_state(index, state);
 }
 
 void IdTrieView::unset_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index) {
-  std::vector<Version>& versions = versions_[account_id];
-  const size_t position = remove_change(versions, height, {account_id, slot}, index);
-  if (versions.empty()) {
-    versions_.erase(account_id);
-  } else if (Version& last = versions.back(); last.height == height && position < last.applied_count) {
-    last.applied_count = 0;
+  const AccountSlot key{account_id, slot};
+  while (!try_remove_change(pending_blocks_, height, key, index)) {
+    assert_change_exists(!versions_.empty() && versions_.back().block.height == height, height, key, index);
+    remove_newest_version();
   }
+  if (pending_states_) pending_states_->at(key).set_state(index, AttemptState::unused);
 }
 
 void IdTrieView::finalize(Height height) {
-  for (; !blocks_.empty() && blocks_.front().height <= height; blocks_.pop_front()) finalize_block(blocks_.front());
-  shrink_table(versions_);
+  create_versions(height);
+  while (!versions_.empty() && versions_.front().block.height <= height) finalize_oldest_version();
+  shrink_table(newest_roots_);
   store_->height_ = height;
-}
-
-void IdTrieView::finalize_block(ChangedBlock& block) {
-  std::vector<AccountId>& account_ids = block.account_ids;
-  sort_by_integer_key(std::span(account_ids), std::identity());
-  account_ids.erase(std::ranges::unique(account_ids).begin(), account_ids.end());
-  apply_changes(account_ids, block.height);
-  std::vector<ReplacedTrie> replaced_tries;
-  replaced_tries.reserve(account_ids.size());
-  for (const AccountId account_id : account_ids) {
-    const auto versions = versions_.find(account_id);
-    if (versions == versions_.end() || versions->second.front().height != block.height) continue;
-    Version& version = versions->second.front();
-    std::unique_lock lock(store_->mutex_);
-    replaced_tries.push_back({store_->tries_.set_root(account_id, std::move(version.root)), version.changes.size()});
-    lock.unlock();
-    versions->second.erase(versions->second.begin());
-    if (versions->second.empty()) versions_.erase(versions);
-  }
-  release_id_tries(std::move(replaced_tries), workers_);
 }
 
 std::vector<PartialIdTrie> IdTrieView::extract_all_paths(
     std::map<AccountId, std::vector<IdSlot>> slots_by_account) const {
   std::vector<IdPathRequest> requests;
   requests.reserve(slots_by_account.size());
-  for (auto& [account_id, slots] : slots_by_account)
-    requests.push_back({update_trie(account_id).get(), std::move(slots)});
+  for (auto& [account_id, slots] : slots_by_account) requests.push_back({update_trie(account_id), std::move(slots)});
   return extract_id_paths(std::move(requests), workers_);
 }
 
-const IdNodePtr& IdTrieView::update_trie(AccountId account_id) const {
-  const auto versions = versions_.find(account_id);
-  if (versions == versions_.end()) return store_->tries_.get_root(account_id);
-  const Version& last = versions->second.back();
-  if (last.applied_count < last.changes.size()) apply_changes({&account_id, 1}, UINT64_MAX);
-  return last.root;
+const SharedIdNode* IdTrieView::update_trie(AccountId account_id) const {
+  update_tries();
+  return get_hashed_root(account_id);
 }
 
-// A version builds on the previous one, so each round updates the oldest outdated version of every account.
-void IdTrieView::apply_changes(std::span<const AccountId> account_ids, Height height) const {
-  const auto is_outdated = [&](const Version& version) {
-    return version.height <= height && version.applied_count < version.changes.size();
-  };
-  for (std::vector remaining_ids(account_ids.begin(), account_ids.end()); !remaining_ids.empty();) {
-    std::vector<Version*> updated_versions;
-    std::vector<IdTrieUpdate> updates;
-    for (const AccountId account_id : std::exchange(remaining_ids, {})) {
-      const auto entry = versions_.find(account_id);
-      if (entry == versions_.end()) continue;
-      std::vector<Version>& versions = entry->second;
-      // Only the newest versions can be outdated.
-      auto version = std::ranges::upper_bound(versions, height, {}, &Version::height);
-      if (version == versions.begin() || !is_outdated(version[-1])) continue;
-      --version;
-      if (version != versions.begin() && is_outdated(version[-1])) remaining_ids.push_back(account_id);
-      while (version != versions.begin() && is_outdated(version[-1])) --version;
-      const IdNodePtr& previous_root =
-          version == versions.begin() ? store_->tries_.get_root(account_id) : version[-1].root;
-      const std::span changes(version->changes.data(), version->changes.size());
-      updates.push_back({version->applied_count == 0 ? previous_root : version->root,
-                         convert_to_entries(changes.subspan(version->applied_count))});
-      updated_versions.push_back(&*version);
+const SharedIdNode* IdTrieView::get_hashed_root(AccountId account_id) const {
+  const auto root = newest_roots_.find(account_id);
+  return root != newest_roots_.end() ? root->second : store_->tries_.get_root(account_id).get();
+}
+
+void IdTrieView::create_versions(Height height) const {
+  while (!pending_blocks_.empty() && pending_blocks_.front().height <= height) create_version();
+}
+
+void IdTrieView::create_version() const {
+  ChangedBlock& block = pending_blocks_.front();
+  PROOFLEDGER_ASSERT(versions_.empty() || versions_.back().block.height <= block.height,
+                     "an id changes at height {} after one at height {}", block.height, versions_.back().block.height);
+  std::vector<std::pair<AccountId, uint32_t>> order(block.changes.size());
+  for (uint32_t index = 0; index < order.size(); ++index) order[index] = {block.changes[index].key.account_id, index};
+  sort_by_integer_key(std::span(order), [](const auto& element) { return element.first; });
+
+  // The entries of each account are consecutive.
+  std::vector<IdEntry> entries;
+  entries.reserve(order.size());
+  Version version;
+  version.tries.reserve(
+      1 + std::transform_reduce(order.begin() + 1, order.end(), order.begin(), size_t{0}, std::plus(),
+                                [](const auto& next, const auto& previous) { return next.first != previous.first; }));
+  for (const auto& [account_id, index] : order) {
+    const IdChange& change = block.changes[index];
+    const bool is_first = version.tries.empty() || version.tries.back().account_id != account_id;
+    if (is_first) version.tries.push_back({.account_id = account_id});
+    if (is_first || count_common_bits(entries.back().slot, change.key.slot) != slot_bit_count) {
+      entries.push_back({.slot = change.key.slot});
+      ++version.tries.back().slot_count;
     }
-    add_id_entries(updates, workers_);
-    std::vector<ReplacedTrie> replaced_tries;
-    for (size_t index = 0; index < updates.size(); ++index) {
-      Version& version = *updated_versions[index];
-      if (version.root) replaced_tries.push_back({std::move(version.root), updates[index].entries.size()});
-      version.root = std::move(updates[index].root);
-      version.applied_count = version.changes.size();
-    }
-    release_id_tries(std::move(replaced_tries), workers_);
+    entries.back().states.set_state(change.index, change.state);
   }
+
+  std::vector<IdTrieUpdate> updates;
+  updates.reserve(version.tries.size());
+  std::span remaining_entries(entries);
+  visit_prefetched_windows(store_->tries_, std::span(version.tries), [&](std::span<ChangedTrie> window) {
+    for (ChangedTrie& trie : window) {
+      trie.old_root = get_hashed_root(trie.account_id);
+      updates.push_back({trie.old_root, normalize_entries(remaining_entries.first(trie.slot_count)), &trie.new_root});
+      remaining_entries = remaining_entries.subspan(trie.slot_count);
+    }
+  });
+  add_id_entries(updates, workers_);
+
+  for (const ChangedTrie& trie : version.tries) newest_roots_[trie.account_id] = trie.new_root.get();
+  version.block = std::move(block);
+  version.block.changes.shrink_to_fit();
+  versions_.push_back(std::move(version));
+  pending_blocks_.pop_front();
+  pending_states_.reset();
+}
+
+void IdTrieView::remove_newest_version() {
+  Version& version = versions_.back();
+  std::vector<ReplacedTrie> replaced_tries;
+  replaced_tries.reserve(version.tries.size());
+  visit_prefetched_windows(store_->tries_, std::span(version.tries), [&](std::span<ChangedTrie> window) {
+    for (ChangedTrie& trie : window) {
+      if (trie.old_root == store_->tries_.get_root(trie.account_id)) {
+        newest_roots_.erase(trie.account_id);
+      } else {
+        newest_roots_[trie.account_id] = trie.old_root;
+      }
+      replaced_tries.push_back({std::move(trie.new_root), trie.slot_count});
+    }
+  });
+  if (!pending_blocks_.empty() && pending_blocks_.front().height == version.block.height) {
+    std::ranges::copy(pending_blocks_.front().changes, std::back_inserter(version.block.changes));
+    pending_blocks_.pop_front();
+  }
+  pending_blocks_.push_front(std::move(version.block));
+  versions_.pop_back();
+  pending_states_.reset();
+  release_id_tries(std::move(replaced_tries), workers_);
+}
+
+void IdTrieView::finalize_oldest_version() {
+  Version& version = versions_.front();
+  std::vector<ReplacedTrie> replaced_tries;
+  replaced_tries.reserve(version.tries.size());
+  visit_prefetched_windows(store_->tries_, std::span(version.tries), [&](std::span<ChangedTrie> window) {
+    for (const ChangedTrie& trie : window) {
+      const auto newest_root = newest_roots_.find(trie.account_id);
+      if (newest_root->second == trie.new_root) newest_roots_.erase(newest_root);
+    }
+    const std::lock_guard lock(store_->mutex_);
+    for (ChangedTrie& trie : window)
+      replaced_tries.push_back({store_->tries_.set_root(trie.account_id, std::move(trie.new_root)), trie.slot_count});
+  });
+  versions_.pop_front();
+  release_id_tries(std::move(replaced_tries), workers_);
 }
 
 }  // namespace proofledger

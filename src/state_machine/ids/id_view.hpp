@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "ids/id_read_set.hpp"
@@ -22,6 +21,13 @@ class IdView {
   virtual void unset_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index) = 0;
   /// Finalizes the changes up to `height`.
   virtual void finalize(Height height) = 0;
+
+ protected:
+  struct ChangedBlock {
+    Height height = 0;
+    /// Not empty.
+    std::vector<IdChange> changes;
+  };
 };
 
 /// The executor's view, which hashes nothing. It keeps each change in memory until the store has it.
@@ -45,10 +51,6 @@ class IdOverlayView final : public IdView {
     /// A subset of `executed`.
     AttemptStates finalized;
   };
-  struct ChangedBlock {
-    Height height = 0;
-    std::vector<IdChange> changes;
-  };
 
   AttemptState read_state(const AccountSlot& key, uint32_t index, AttemptStates OverlayEntry::* version) const;
   void erase_state(const AccountSlot& key, uint32_t index);
@@ -61,7 +63,8 @@ class IdOverlayView final : public IdView {
   std::deque<ChangedBlock> finalized_blocks_;
 };
 
-/// The committer's view. It hashes an account's changes together, when a call needs that trie.
+/// The committer's view. It hashes the changes of one height together, as one version, when a call needs a trie.
+/// Undoing a part of a version hashes the other part again.
 class IdTrieView final : public IdView {
  public:
   explicit IdTrieView(std::shared_ptr<IdStore> store = std::make_shared<IdStore>()) : store_(std::move(store)) {}
@@ -73,12 +76,16 @@ class IdTrieView final : public IdView {
   /// Also passes the changes to the store.
   void finalize(Height height) override;
 
-  /// Hashes the changes of many accounts together. Until the next change, any thread may then call compute_root() for
-  /// them. `account_ids` has no duplicate.
-  void update_tries(std::span<const AccountId> account_ids) const { apply_changes(account_ids, UINT64_MAX); }
+  /// Hashes all changes. Until the next change, any thread may then call get_trie() and compute_root().
+  void update_tries() const { create_versions(UINT64_MAX); }
+  /// Returns the account's trie with all changes.
+  IdNodePtr get_trie(AccountId account_id) const { return update_trie(account_id); }
 
   // The next two return nothing for an account without entries. The second reads no page.
-  std::optional<Hash> compute_root(AccountId account_id) const { return get_id_root_hash(update_trie(account_id)); }
+  std::optional<Hash> compute_root(AccountId account_id) const {
+    const SharedIdNode* root = update_trie(account_id);
+    return root != nullptr ? std::optional(root->hash) : std::nullopt;
+  }
   std::optional<Hash> get_finalized_root(AccountId account_id) const {
     return get_id_root_hash(store_->tries_.get_root(account_id));
   }
@@ -87,40 +94,51 @@ class IdTrieView final : public IdView {
   std::vector<PartialIdTrie> extract_all_paths(std::map<AccountId, std::vector<IdSlot>> slots_by_account) const;
   // The next two return the smallest trie that reveals `slots`, which have any order.
   PartialIdTrie extract_paths(AccountId account_id, std::span<const IdSlot> slots) const {
-    return extract_id_paths(update_trie(account_id), slots, workers_);
+    return extract_id_paths(get_trie(account_id), slots, workers_);
   }
   PartialIdTrie extract_finalized_paths(AccountId account_id, std::span<const IdSlot> slots) const {
     return extract_id_paths(store_->tries_.get_root(account_id), slots, workers_);
   }
 
  private:
-  /// An account's trie after one block.
-  struct Version {
-    Height height = 0;
-    boost::container::small_vector<IdChange, 1> changes;
-    /// The previous version with the first `applied_count` changes. Unused while that count is 0.
-    IdNodePtr root;
-    size_t applied_count = 0;
+  struct ChangedTrie {
+    AccountId account_id = 0;
+    uint32_t slot_count = 0;
+    /// An earlier version or the store owns it.
+    const SharedIdNode* old_root = nullptr;
+    IdNodePtr new_root;
   };
-  struct ChangedBlock {
-    Height height = 0;
-    /// May list an account twice, or one whose changes were undone.
-    std::vector<AccountId> account_ids;
+  /// The tries after all or some changes of a block.
+  struct Version {
+    ChangedBlock block;
+    /// By ascending account.
+    std::vector<ChangedTrie> tries;
   };
 
   /// Returns the account's trie with all changes.
-  const IdNodePtr& update_trie(AccountId account_id) const;
-  /// Brings the versions up to `height` up to date.
-  void apply_changes(std::span<const AccountId> account_ids, Height height) const;
-  void finalize_block(ChangedBlock& block);
+  const SharedIdNode* update_trie(AccountId account_id) const;
+  /// Returns the account's trie without the pending changes.
+  const SharedIdNode* get_hashed_root(AccountId account_id) const;
+  /// Hashes the pending changes up to `height`.
+  void create_versions(Height height) const;
+  /// Hashes the first of `pending_blocks_`.
+  void create_version() const;
+  /// Makes the changes of the newest version pending again.
+  void remove_newest_version();
+  void finalize_oldest_version();
 
   static constexpr unsigned thread_count_max = 8;
 
   std::shared_ptr<IdStore> store_;
   mutable WorkerPool workers_{std::min(get_core_count(), thread_count_max)};
-  /// By ascending height. No version is without changes.
-  mutable boost::unordered_flat_map<AccountId, std::vector<Version>> versions_;
-  std::deque<ChangedBlock> blocks_;
+  /// The unfinalized versions, the oldest first.
+  mutable std::deque<Version> versions_;
+  /// The newest root of each account that has one in `versions_`.
+  mutable boost::unordered_flat_map<AccountId, const SharedIdNode*> newest_roots_;
+  /// The changes after the newest version.
+  mutable std::deque<ChangedBlock> pending_blocks_;
+  /// The states of `pending_blocks_`. Absent until get_state() needs them, which is rare.
+  mutable std::optional<AccountSlotMap<AttemptStates>> pending_states_;
 };
 
 }  // namespace proofledger

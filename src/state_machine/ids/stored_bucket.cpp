@@ -33,8 +33,8 @@ Result<std::vector<IdBucketPtr>> BucketLoader::load_buckets(std::span<StoredBuck
   for (StoredBucket& bucket : stored) {
     Result<IdPage> page = bucket.page ? find_page(bucket) : IdPage();
     PROOFLEDGER_RETURN_IF_ERROR(page);
-    buckets.push_back(std::make_shared<const IdBucket>(bucket.page ? bucket.page->bucket : *next_node++,
-                                                       IdBucket::Storage{std::move(*page), std::move(bucket.buffer)}));
+    buckets.push_back(IdBucket::create(bucket.page ? bucket.page->bucket : *next_node++,
+                                       IdBucket::Storage{std::move(*page), std::move(bucket.buffer)}));
   }
   return buckets;
 }
@@ -94,7 +94,7 @@ Status IdTriesBuilder::append_bucket(AccountId account_id, IdNodePtr bucket) {
     }
     PROOFLEDGER_RETURN_IF_ERROR(join_subtrees(subtree.common_length));
   }
-  subtree.root = keeps_nodes_ ? std::move(bucket) : std::make_shared<const IdNode>(*bucket);
+  subtree.root = keeps_nodes_ ? std::move(bucket) : create_id_stub(*bucket);
   subtrees_.push_back(std::move(subtree));
   return {};
 }
@@ -115,7 +115,7 @@ Status IdTriesBuilder::join_subtrees(uint32_t common_length_min) {
     }
     left.root =
         create_id_branch(IdPrefix::from_slot(right.root->prefix.bits, right.common_length), left.root, right.root);
-    if (!keeps_nodes_) left.root = std::make_shared<const IdNode>(*left.root);
+    if (!keeps_nodes_) left.root = create_id_stub(*left.root);
   }
   return {};
 }

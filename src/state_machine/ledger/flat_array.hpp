@@ -5,14 +5,9 @@
 #include <span>
 #include <type_traits>
 
-namespace proofledger {
+#include "base/prefetch.hpp"
 
-/// Starts loading the cache line at `address`, which need not be valid.
-inline void prefetch_address(const void* address) {
-  __builtin_prefetch(address);
-  // GCC considers a function or loop that only prefetches to have no effect, and deletes it.
-  asm volatile("");
-}
+namespace proofledger {
 
 /// Memory that is aligned to a cache line and only grows. A small buffer is on the heap. A large one is an anonymous
 /// mapping with huge pages advised, which grows by moving page table entries, so it is never copied or resident twice.

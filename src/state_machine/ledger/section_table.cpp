@@ -1,7 +1,5 @@
 #include "ledger/section_table.hpp"
 
-#include <bit>
-
 namespace proofledger {
 
 void SectionTable::reserve_accounts(size_t account_count) {
@@ -9,23 +7,17 @@ void SectionTable::reserve_accounts(size_t account_count) {
 }
 
 void SectionTable::set_sections(AccountId account_id, const AccountSections& sections) {
-  auto& [account_bits, hashes] = chunks_[account_id / chunk_account_count];
-  const uint64_t bit = uint64_t{1} << (account_id % chunk_account_count);
-  const auto position = hashes.begin() + std::popcount(account_bits & (bit - 1));
+  SparseArray<Hash>& hashes = chunks_[account_id / chunk_account_count];
   if (sections.empty()) {
-    if ((account_bits & bit) != 0) hashes.erase(position);
-    account_bits &= ~bit;
+    hashes.erase_value(account_id % chunk_account_count);
   } else {
-    *((account_bits & bit) != 0 ? position : hashes.emplace(position)) = hash_sections(sections);
-    account_bits |= bit;
+    hashes.get_or_insert_value(account_id % chunk_account_count) = hash_sections(sections);
   }
 }
 
 const Hash* SectionTable::find_hash(AccountId account_id) const {
   if (account_id / chunk_account_count >= chunks_.size()) return nullptr;
-  const auto& [account_bits, hashes] = chunks_[account_id / chunk_account_count];
-  const uint64_t bit = uint64_t{1} << (account_id % chunk_account_count);
-  return (account_bits & bit) != 0 ? &hashes[std::popcount(account_bits & (bit - 1))] : nullptr;
+  return chunks_[account_id / chunk_account_count].find_value(account_id % chunk_account_count);
 }
 
 }  // namespace proofledger

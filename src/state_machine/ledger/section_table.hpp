@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/sparse_array.hpp"
 #include "chain/outcome.hpp"
 #include "ledger/account_section.hpp"
 
@@ -9,7 +10,7 @@ namespace proofledger {
 class SectionTable {
  public:
   /// Different threads may set accounts in different chunks.
-  static constexpr uint32_t chunk_account_count = 64;
+  static constexpr uint32_t chunk_account_count = SparseArray<Hash>::index_count;
 
   /// Must precede set_sections() for accounts below `account_count`.
   void reserve_accounts(size_t account_count);
@@ -20,14 +21,7 @@ class SectionTable {
   bool is_empty() const { return chunks_.empty(); }
 
  private:
-  struct Chunk {
-    /// One bit for each account that has a section.
-    uint64_t account_bits = 0;
-    /// One for each of those bits.
-    std::vector<Hash> hashes;
-  };
-
-  std::vector<Chunk> chunks_;
+  std::vector<SparseArray<Hash>> chunks_;
 };
 
 }  // namespace proofledger

@@ -162,7 +162,7 @@ Hash StateTree::hash_root() const {
 std::vector<AccountId> StateTree::take_dirty_section_accounts() {
   std::vector<AccountId> account_ids = take_sorted_indexes(dirty_section_accounts_);
   if (account_ids.empty()) return {};
-  ids_.update_tries(account_ids);
+  ids_.update_tries();
   sections_.reserve_accounts(size_t{account_ids.back()} + 1);
   return account_ids;
 }
