@@ -64,12 +64,8 @@ TEST_F(NonceBudgetTest, HotKeyLeavesMostOfTheTreeToTheSigners) {
   const SignerPolicy policy{{signer_key.get_public_key()}, 1, /*hot_key_limit=*/1, /*hot_key_period_ms=*/1000};
   commit_block({sign_format_2({.operation = SetSigners{policy, make_test_wallet_key(0).get_public_key()}})});
 
-  // Unexecuted transactions count too, because every producer admits some.
-  EXPECT_EQ(count_admitted(make_sparse_transfers(0, 600)), 128);
-  execute_lane();
-  execute_block(make_sparse_transfers(0, (nonce_leaf_count_max / 4) - 200));
-  EXPECT_LT(count_admitted(make_sparse_transfers(0, 100)), 100);
-  execute_lane();
+  execute_block(make_sparse_transfers(0, (nonce_leaf_count_max / 4) + 200));
+  EXPECT_EQ(get_status_number("ingress_nonce_leaves"), nonce_leaf_count_max / 4);
   EXPECT_EQ(count_admitted(make_sparse_transfers(0, 1)), 0);
   EXPECT_EQ(count_admitted({make_transfer({.nonce = 1}), make_transfer({.nonce = (1 << 20) + 1})}), 2);
 

@@ -1,4 +1,5 @@
 #include "ledger/control_fixture.hpp"
+#include "ledger/nonce_growth.hpp"
 #include "ledger/reservation_rules.hpp"
 #include "support/known_failure.hpp"
 
@@ -87,9 +88,35 @@ TEST_F(SignerTest, ExecutionSkipsAHotKeysUseOfAnImportRecordsId) {
   Transaction cancellation = make_transaction(treasury, CancelId());
   cancellation.nonce = no_nonce;
   cancellation.payment = PaymentAttempt{replace_payment_number(make_attempt(treasury, "record").id, UINT32_MAX)};
-  const std::string result = execute(sign_with(cancellation, {{treasury, hot_key}}));
-  ASSERT_TRUE(result == "cancelled" || result == "invalid_fields") << result;
-  expect_known_failure("a hot key can write the records of an import", [&] { EXPECT_EQ(result, "invalid_fields"); });
+  cancellation = sign_with(cancellation, {{treasury, hot_key}});
+  EXPECT_EQ(execute(cancellation), "invalid_fields");
+  EXPECT_EQ(ledger.append_block({cancellation}, RulesVersion::version_3)->results.results.front(),
+            ExecutionResult(Outcome::cancelled));
+}
+
+TEST_F(SignerTest, ExecutionLeavesMostOfTheNonceTreeToTheSigners) {
+  // Execution checks no signature, and each failed transfer adds a leaf.
+  Transaction transfer = sign_with(make_transaction(treasury, Transfer{1000, 1}), {{treasury, hot_key}});
+  std::vector<Transaction> transfers;
+  for (Nonce page = 1; page <= hot_key_leaf_count_max + 100; ++page) {
+    transfer.nonce = page << 20;
+    transfers.push_back(transfer);
+  }
+  EXPECT_EQ(ledger.append_block(transfers)->results.results.back(), ExecutionResult(SkipReason::nonce_ranges_full));
+  EXPECT_EQ(ledger.executor->count_nonce_leaves(treasury), hot_key_leaf_count_max);
+
+  Transaction scattered = make_transaction(treasury, payment);
+  scattered.nonce = uint64_t{1} << 50;
+  const Transaction hot_payment = sign_with(scattered, {{treasury, hot_key}});
+  EXPECT_EQ(replay_transaction(hot_payment), "ok");
+  EXPECT_EQ(execute(hot_payment), "nonce_ranges_full");
+  add_approvals(scattered, treasury, {bob});
+  EXPECT_EQ(execute(sign_with(scattered, {{treasury, alice}})), "applied");
+  scattered = make_transaction(treasury, Transfer{1000, 1});
+  scattered.nonce = (1 << 20) + 1;
+  EXPECT_EQ(execute(sign_with(scattered, {{treasury, hot_key}})), "unknown_recipient");
+  EXPECT_EQ(ledger.append_block({transfers.back()}, RulesVersion::version_3)->results.results.front(),
+            ExecutionResult(Outcome::unknown_recipient));
 }
 
 TEST_F(SignerTest, ApprovalCoversEveryTermOfOneTransaction) {

@@ -14,4 +14,5 @@ Checking each record's receipt in the three readers was rejected: the receipt ma
 
 **Cost.** None.
 
-**Still open.** Execution accepts such a transaction from a lying producer, also after another has refused it. That needs a new rules version; `SignerTest.ExecutionSkipsAHotKeysUseOfAnImportRecordsId` is expected to fail.
+**Second fix.** Execution still accepted such a transaction from a lying producer. Rules version 4 skips it as `invalid_fields`, which replaces the check in admission.
+`SignerTest.ExecutionSkipsAHotKeysUseOfAnImportRecordsId` was an expected failure until then, and shows that version 3 replays as before.

@@ -15,4 +15,7 @@ The existing limit for large trees, 1,024 leaves, would have been simpler, but a
 
 **Cost.** Admission reads the final key and signers of each sender that uses a nonce. No rule of execution changes.
 
-**Still open.** A lying producer skips admission (`NonceBudgetBindsAProducerThatSkipsAdmission`), and a tree that 0.3.0 filled stays full. The signers then need `--nonce` with the wallet's lowest unused nonce.
+**Second fix.** A lying producer skips admission, so rules version 4 skips the transaction as `nonce_ranges_full`, at the same quarter. That replaces admission's limit, its 128 reserved leaves and its cost.
+`SignerTest.ExecutionLeavesMostOfTheNonceTreeToTheSigners` shows it, and that version 3 accepts the same transaction.
+
+**Still open.** A tree that 0.3.0 filled stays full. The signers then need `--nonce` with the wallet's lowest unused nonce.

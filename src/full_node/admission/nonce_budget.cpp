@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "ledger/authority.hpp"
 #include "ledger/nonce_growth.hpp"
 
 namespace proofledger {
@@ -12,19 +11,6 @@ namespace {
 constexpr uint32_t small_tree_leaf_count = 64;
 /// A transaction whose nonce is still unused after this many blocks is taken to have been skipped.
 constexpr Height reservation_block_count = 64;
-/// A hot key may grow its account's tree to this size, which holds every page of the drafts twice.
-constexpr uint32_t hot_key_leaf_count_max = nonce_leaf_count_max / 4;
-/// Each producer admits this many of a hot key's leaves before they execute.
-constexpr uint32_t hot_key_reserved_count_max = 128;
-static_assert(hot_key_leaf_count_max + (producer_count_max * hot_key_reserved_count_max) < nonce_leaf_count_max,
-              "the signers need leaves to revoke a hot key");
-
-/// Returns true unless the final state gives the keys of `transaction` full authority, or lacks its sender.
-bool may_have_hot_key(const Executor& executor, const Transaction& transaction) {
-  const std::optional<PublicKey> key = executor.find_finalized_key(transaction.sender);
-  return key && get_authority(transaction, transaction.sender, transaction.public_key, *key,
-                              executor.get_finalized_controls(transaction.sender)) != Authority::full;
-}
 
 }  // namespace
 
@@ -33,9 +19,7 @@ bool NonceBudget::try_reserve_leaves(const Executor& executor, const Transaction
   release_reservations(executor);
   const NonceRange range{transaction.nonce, get_last_nonce(transaction)};
   const uint64_t total_count = executor.get_nonce_leaf_total() + reserved_count_;
-  const bool limits_large_trees = total_count >= leaf_budget_ || is_range_wide(range);
-  const bool is_hot_key = may_have_hot_key(executor, transaction);
-  if (!limits_large_trees && !is_hot_key) return true;
+  if (total_count < leaf_budget_ && !is_range_wide(range)) return true;
 
   const AccountId sender = transaction.sender;
   const PageRange pages{sender, range.first >> nonce_page_level, range.last >> nonce_page_level};
@@ -43,12 +27,7 @@ bool NonceBudget::try_reserve_leaves(const Executor& executor, const Transaction
   const auto reserved = reserved_count_by_sender_.find(sender);
   const uint32_t reserved_count = reserved != reserved_count_by_sender_.end() ? reserved->second : 0;
   const uint32_t sender_count = executor.count_nonce_leaves(sender) + reserved_count;
-  if (is_hot_key && (sender_count >= hot_key_leaf_count_max || reserved_count >= hot_key_reserved_count_max))
-    return false;
-  if (limits_large_trees &&
-      sender_count >= (total_count / 2 < leaf_budget_ ? large_tree_leaf_count : small_tree_leaf_count)) {
-    return false;
-  }
+  if (sender_count >= (total_count / 2 < leaf_budget_ ? large_tree_leaf_count : small_tree_leaf_count)) return false;
 
   const uint32_t leaf_count = (pages.first_page == pages.last_page ? 1 : 2) + estimate_full_node_count(range);
   reservations_[pages] = {range.first, leaf_count, release_height_ + reservation_block_count};

@@ -6,8 +6,8 @@
 
 namespace proofledger {
 
-/// Limits the leaves that admitted transactions add to the nonce trees of all accounts, and those that a hot key
-/// adds to its account's. See journal/decisions/ledger/nonce-tree.md.
+/// Limits the leaves that admitted transactions add to the nonce trees of all accounts. See
+/// journal/decisions/ledger/nonce-tree.md.
 class NonceBudget {
  public:
   explicit NonceBudget(uint64_t leaf_budget) : leaf_budget_(leaf_budget) {}

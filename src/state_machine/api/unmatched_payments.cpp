@@ -1,5 +1,6 @@
 #include "api/unmatched_payments.hpp"
 
+#include "ledger/id_rules.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
@@ -9,8 +10,6 @@ constexpr HashDomain key_reference_domain("proofledger idempotency key");
 constexpr HashDomain tag_domain("proofledger idempotency tag");
 constexpr HashDomain unmatched_id_domain("proofledger unmatched id");
 constexpr size_t time_prefix_size = 4;
-/// Above the six digits of a key's number.
-constexpr uint32_t unmatched_id_number = UINT32_MAX;
 
 /// The inputs of the four kinds of ids differ in size.
 PaymentId derive_unmatched_id(ByteSpan input) {

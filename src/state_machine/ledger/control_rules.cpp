@@ -1,6 +1,7 @@
 #include "ledger/control_rules.hpp"
 
 #include "ledger/authority.hpp"
+#include "ledger/nonce_growth.hpp"
 
 namespace proofledger {
 
@@ -41,6 +42,18 @@ Outcome evaluate_recovery_step(const Transaction& transaction, const TransitionC
   if (request->generation != transaction.generation) return Outcome::recovery_not_requested;
   if (context.timestamp_ms < request->due_time_ms) return Outcome::recovery_delay_pending;
   return context.height < request->due_height ? Outcome::recovery_delay_pending : Outcome::applied;
+}
+
+uint64_t get_recovery_time_offset_ms(const BlockDescriptor& descriptor, uint64_t lag_max_ms) {
+  return descriptor.rules_version < RulesVersion::version_4 ? 0
+                                                            : descriptor.paused_ms + get_recovery_margin_ms(lag_max_ms);
+}
+
+bool exceeds_hot_key_leaves(const Transaction& transaction, const AccountRecord& sender, const StateReader& state) {
+  const SignerState* signers = find_signers(state.controls.get_controls(transaction.sender, sender));
+  return signers != nullptr && state.nonce_table.count_leaves(sender) >= hot_key_leaf_count_max &&
+         !reaches_threshold(transaction, transaction.sender, transaction.public_key, signers->policy) &&
+         !state.nonce_table.fits_full_tree(sender, get_nonce_range(transaction));
 }
 
 bool exceeds_hot_key_limit(const Transaction& transaction, AccountId account_id, const AccountRecord& record,

@@ -25,6 +25,14 @@ std::optional<Outcome> check_cosigner_ids(const Transaction& transaction, const 
   return std::nullopt;
 }
 
+bool uses_import_record_id(const Transaction& transaction) {
+  const auto is_record = [](const auto& payment) {
+    return payment && get_payment_number(payment->id) == unmatched_id_number;
+  };
+  return is_record(transaction.payment) ||
+         std::ranges::any_of(get_cosignatures(transaction.operation), is_record, &Cosignature::payment);
+}
+
 bool has_valid_id(const Transaction& transaction) {
   if (!transaction.payment || transaction.nonce != no_nonce || transaction.format == TransactionFormat::version_1)
     return false;

@@ -28,6 +28,11 @@ inline bool is_selectable_id(const PaymentId& id) {
   return !is_reserved_id(id) && !is_resolution_id(id);
 }
 
+/// The number of the ids with which an import records unmatched payments. It is above the six digits of a key's number.
+inline constexpr uint32_t unmatched_id_number = UINT32_MAX;
+/// Returns true if the sender or a cosigner uses such an id. Clients trust them, and they are the same for all wallets.
+bool uses_import_record_id(const Transaction& transaction);
+
 /// Returns true if `transaction` has an id that its kind takes.
 bool has_valid_id(const Transaction& transaction);
 /// Returns true if the import_ids `transaction` applies: it uses all its ids or, as a skip, none.

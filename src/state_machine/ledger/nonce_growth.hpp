@@ -10,6 +10,9 @@ namespace proofledger {
 
 /// An account with this many leaves may cancel a wide range only from its lowest unused nonce.
 inline constexpr uint32_t large_tree_leaf_count = 1024;
+/// A hot key may grow its account's tree to this size, which holds every page of the drafts twice. The signers have the
+/// other leaves to revoke it.
+inline constexpr uint32_t hot_key_leaf_count_max = nonce_leaf_count_max / 4;
 inline constexpr uint64_t narrow_range_size_max = 2048;
 
 /// Returns false if `range` is short, or exactly one node. It then adds at most 4 leaves, and otherwise up to 110.

@@ -46,6 +46,7 @@ bool has_valid_fields(const Transaction& transaction, const TransitionContext& c
   const bool has_valid_identity =
       transaction.payment ? has_valid_id(transaction) : range.first <= range.last && range.last <= nonce_max;
   if (!has_valid_identity || !has_valid_postings(transaction)) return false;
+  if (context.rules_version >= RulesVersion::version_4 && uses_import_record_id(transaction)) return false;
   if (transaction.approvals && !has_valid_approvals(transaction)) return false;
   return visit_operation(
       transaction.operation, [&](const CancelNonces&) { return !state.nonce_table.is_any_nonce_used(sender, range); },
@@ -270,6 +271,10 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
   if (!has_valid_fields(transaction, context, sender, state)) return SkipReason::invalid_fields;
   if (!transaction.payment &&
       !nonce_table.can_consume_nonces(sender, get_nonce_range(transaction), context.rules_version)) {
+    return SkipReason::nonce_ranges_full;
+  }
+  if (sender.has_controls && !transaction.payment && context.rules_version >= RulesVersion::version_4 &&
+      exceeds_hot_key_leaves(transaction, sender, state)) [[unlikely]] {
     return SkipReason::nonce_ranges_full;
   }
   if (context.certified_account_count < context.account_count &&
