@@ -215,6 +215,22 @@ TEST_F(ReplayTest, FailsOnACertifiedHeaderThatExecutionDoesNotYield) {
   EXPECT_EQ(run_replay(), "header_mismatch");
 }
 
+// Only a root for every block finds it, because all later headers are right.
+TEST_F(ReplayTest, NamesAWrongStateRootBetweenRightOnesAndStaysBelowIt) {
+  for (int count = 0; count < 12; ++count) append_keyed_block();
+  const std::vector<BlockHeader> right_headers = source_.headers;
+  source_.headers[6].state_root = make_test_hash(1);
+  for (size_t index = 7; index < 12; ++index)
+    source_.headers[index].parent_hash = hash_header(source_.headers[index - 1]);
+  Replay replay = create_replay(get_chain()).value();
+  const Status status = replay.run(source_, {.last_height = 12});
+  ASSERT_EQ(get_error_code(status), "header_mismatch");
+  EXPECT_THAT(status.error().message, testing::HasSubstr("block 7 "));
+  EXPECT_EQ(replay.get_header(), right_headers[5]);
+  source_.headers = right_headers;
+  EXPECT_EQ(get_error_code(replay.run(source_, {.last_height = 12})), "ok");
+}
+
 TEST_F(ReplayTest, FailsOnAnInvalidSignature) {
   Transaction forged = make_transfer();
   forged.signature.bytes[0] ^= 1;

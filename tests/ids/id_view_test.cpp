@@ -19,7 +19,7 @@ class ViewDriver {
  public:
   explicit ViewDriver(uint64_t seed) : random_(seed) {}
 
-  void run_random_steps();
+  void run_random_steps(bool merges_heights = false);
   void check_pinned_tries();
 
  private:
@@ -110,7 +110,7 @@ class ViewDriver {
   Height stored_height_ = 0;
 };
 
-void ViewDriver::run_random_steps() {
+void ViewDriver::run_random_steps(bool merges_heights) {
   for (int step = 0; step < 200 && !testing::Test::HasFatalFailure(); ++step) {
     const uint64_t action = random_() % 8;
     if (action < 3) {
@@ -126,6 +126,7 @@ void ViewDriver::run_random_steps() {
     } else {
       move_cursor(draw_between(count_changes(stored_height_), log_.size()));
     }
+    if (merges_heights && random_() % 2 == 0) committer_.update_tries_together();
     if (random_() % 3 == 0) check_roots(account_ids[random_() % account_ids.size()]);
     if (random_() % 3 == 0) check_states();
   }
@@ -150,6 +151,10 @@ void ViewDriver::check_pinned_tries() {
 
 TEST(IdViewTest, MatchesModelAcrossRollbacks) {
   for (uint64_t seed = 0; seed < 10; ++seed) ViewDriver(seed).run_random_steps();
+}
+
+TEST(IdViewTest, VersionsOfSeveralHeightsMatchTheModel) {
+  for (uint64_t seed = 0; seed < 10; ++seed) ViewDriver(seed).run_random_steps(/*merges_heights=*/true);
 }
 
 TEST(IdViewTest, FinalizingABlockKeepsTheTriesOfLaterOnes) {

@@ -1,5 +1,6 @@
 #include "producer/replica.hpp"
 
+#include "execution/replay_limits.hpp"
 #include "execution/skipped_change.hpp"
 #include "producer/epoch_end.hpp"
 #include "producer/state_loader.hpp"
@@ -10,11 +11,9 @@ namespace {
 
 /// One update executes and finalizes about this many transactions each before other events get their turn.
 constexpr uint64_t update_transaction_count_max = 32768;
-/// Bounds the memory of a node that replays final blocks faster than it can commit or index them.
-constexpr uint64_t replay_transaction_count_max = 500'000;
-/// One group of final blocks is committed while the next one executes, so each takes half of the tail and of the
-/// FinalHeaderQueue.
-constexpr uint64_t group_transaction_count_max = replay_transaction_count_max / 2;
+/// The ids of about this many final transactions are read ahead of their execution.
+constexpr uint64_t prefetch_transaction_count_max = 2 * update_transaction_count_max;
+/// The FinalHeaderQueue has the headers of two groups.
 constexpr size_t group_block_count_max = FinalHeaderQueue::window_size_target / 2;
 /// After this time an idle committer takes a smaller group, because the next block may never arrive.
 constexpr Duration group_timeout = 200ms;
@@ -64,7 +63,19 @@ void Replica::roll_back_to_chain() {
   host_.on_rolled_back();
 }
 
+void Replica::prefetch_final_ids() {
+  uint64_t transaction_count = 0;
+  for (Height height = pipeline_.get_executed_height() + (pipeline_.get_running_block() ? 2 : 1);
+       height <= tree_.get_final_height() && transaction_count < prefetch_transaction_count_max; ++height) {
+    const BlockTree::Entry* entry = tree_.find_entry(tree_.get_key(height));
+    if (entry == nullptr || !entry->data) return;
+    pipeline_.prefetch_ids(*entry->data, context_.request_update);
+    transaction_count += entry->data->weight + 1;
+  }
+}
+
 void Replica::execute_blocks() {
+  prefetch_final_ids();
   pipeline_.set_grouped_height(has_caught_up() ? 0 : get_final_height());
   if (pipeline_.get_running_block()) {
     // Reads pause the running block, so a busy protocol thread could starve it. It takes over once the next one waits.

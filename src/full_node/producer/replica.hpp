@@ -109,6 +109,8 @@ class Replica {
   /// Drops the tail, and continues from the state that `load` returns off the protocol thread.
   void replace_state(std::function<Result<LedgerState>()> load, Callback on_done);
   Result<LedgerState> load_local_state() const;
+  /// Starts the reads of ids for the next final blocks, so that they overlap the execution of earlier ones.
+  void prefetch_final_ids();
 
   const HolderContext& context_;
   const ProducerOptions& options_;

@@ -1,44 +1,65 @@
 #include "producer/standby.hpp"
 
-#include <future>
+#include <poll.h>
 
-#include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
+#include "execution/final_block_pipeline.hpp"
 #include "producer/state_loader.hpp"
 
 namespace proofledger {
 namespace {
 
-Status commit_final_block(Committer& committer, const BlockHeader& header, const ExecutedBlockPtr& block) {
-  committer.append_block(block);
-  if (committer.commit_block(header.height)->header != header) {
-    return make_error("state_root_mismatch", "execution of block {} does not give the final header with state root {}",
-                      header.height, format_hex(header.state_root));
-  }
-  committer.finalize(header.height);
-  return {};
+/// This many blocks are decoded, and their ids read, while an earlier one executes.
+constexpr size_t prepared_block_count_max = 8;
+/// A predecessor that sends nothing for this long has no next block yet.
+constexpr int idle_timeout_ms = 10;
+
+Result<CertifiedBlock> prepare_block(const Bytes& header_record, const Bytes& block_record,
+                                     const std::shared_ptr<IdStore>& id_store) {
+  const auto header = decode<BlockHeader>(header_record);
+  PROOFLEDGER_RETURN_IF_ERROR(header);
+  const auto ordered =
+      decode<BlockData>(block_record).and_then([](BlockData data) { return assemble_block(std::move(data)); });
+  PROOFLEDGER_RETURN_IF_ERROR(ordered);
+  return CertifiedBlock{*header, (*ordered)->block, read_block_ids(id_store, *(*ordered)->block)};
 }
 
-// As in a Pipeline, the state tree is on a second thread. A standby must outpace the peak load to catch up.
+bool is_idle(const Descriptor& socket) {
+  pollfd request{.fd = socket.get_number(), .events = POLLIN};
+  return ::poll(&request, 1, idle_timeout_ms) == 0;
+}
+
+// A standby must outpace the peak load to catch up. From then on it has no backlog, which would delay the switch.
 Status apply_blocks(const Descriptor& socket, LedgerState& state) {
-  std::future<Status> commit = std::async(std::launch::deferred, [] { return Status(); });
-  while (send_record(socket, encode(state.header.height + 1))) {
-    const std::optional<Bytes> header_record = receive_record(socket);
-    const std::optional<Bytes> block_record = receive_record(socket);
+  FinalBlockPipeline pipeline(*state.executor, *state.committer, FinalBlockPipeline::RootCheck::last_of_group);
+  std::deque<std::future<Result<CertifiedBlock>>> prepared_blocks;
+  const auto advance = [&](bool leaves_backlog) -> Status {
+    while (true) {
+      const bool has_block = prepared_blocks.size() > (leaves_backlog ? prepared_block_count_max : 0);
+      if (pipeline.should_finalize() || (!has_block && !leaves_backlog && !pipeline.is_empty())) {
+        const Result<CommittedBlockPtr> committed = pipeline.finalize_block();
+        PROOFLEDGER_RETURN_IF_ERROR(committed);
+        state.header = (*committed)->header;
+        continue;
+      }
+      if (!has_block) return {};
+      Result<CertifiedBlock> block = prepared_blocks.front().get();
+      prepared_blocks.pop_front();
+      PROOFLEDGER_RETURN_IF_ERROR(block);
+      pipeline.add_block(std::move(*block));
+    }
+  };
+  for (Height height = state.header.height + 1; send_record(socket, encode(height)); ++height) {
+    PROOFLEDGER_RETURN_IF_ERROR(advance(/*leaves_backlog=*/!is_idle(socket)));
+    std::optional<Bytes> header_record = receive_record(socket);
+    std::optional<Bytes> block_record = receive_record(socket);
     if (!header_record || !block_record) break;
-    const auto header = decode<BlockHeader>(*header_record);
-    PROOFLEDGER_RETURN_IF_ERROR(header);
-    const auto block =
-        decode<BlockData>(*block_record).and_then([](BlockData data) { return assemble_block(std::move(data)); });
-    PROOFLEDGER_RETURN_IF_ERROR(block);
-    ExecutedBlockPtr executed = state.executor->replay_block((*block)->block, header->next_membership_hash);
-    state.executor->finalize(header->height);
-    state.header = *header;
-    PROOFLEDGER_RETURN_IF_ERROR(commit.get());
-    commit =
-        std::async(std::launch::async, commit_final_block, std::ref(*state.committer), *header, std::move(executed));
+    prepared_blocks.push_back(std::async(std::launch::async, prepare_block, std::move(*header_record),
+                                         std::move(*block_record), state.id_store));
   }
-  return commit.get();
+  PROOFLEDGER_RETURN_IF_ERROR(advance(/*leaves_backlog=*/false));
+  pipeline.stop();
+  return {};
 }
 
 }  // namespace

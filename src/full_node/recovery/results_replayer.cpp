@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "execution/replay_limits.hpp"
 #include "history/snapshot_ids.hpp"
 #include "ids/id_flush.hpp"
 #include "ledger/id_slots.hpp"
@@ -38,7 +39,7 @@ void ResultsReplayer::release_accounts() {
   executor_.reset();
   id_view_.reset();
   id_store_.reset();
-  unflushed_id_count_ = 0;
+  unflushed_id_count_ = unhashed_id_count_ = 0;
 }
 
 void ResultsReplayer::store_ids(const ExecutedBlock& executed) {
@@ -46,7 +47,11 @@ void ResultsReplayer::store_ids(const ExecutedBlock& executed) {
   for (const IdChange& change : list_id_changes(*executed.block, executed.results)) {
     id_view_->set_state(height, change.key.account_id, change.key.slot, change.index, change.state);
     ++unflushed_id_count_;
+    ++unhashed_id_count_;
   }
+  // Until then the executor keeps the ids, and many blocks share the hashing.
+  if (unhashed_id_count_ < group_transaction_count_max) return;
+  unhashed_id_count_ = 0;
   id_view_->finalize(height);
   if (unflushed_id_count_ * sizeof(IdEntry) < id_buffer_size) return;
   unflushed_id_count_ = 0;

@@ -19,7 +19,7 @@ class ResultsReplayer {
 
  private:
   Status load_accounts(Height height_limit);
-  /// Moves the ids of a block from the executor to the store, and now and then from there to a scratch file.
+  /// Now and then moves the ids from the executor to the store, and from there to a scratch file.
   void store_ids(const ExecutedBlock& executed);
 
   const RecoveryContext& context_;
@@ -27,6 +27,7 @@ class ResultsReplayer {
   std::shared_ptr<IdStore> id_store_;
   std::optional<IdTrieView> id_view_;
   uint64_t unflushed_id_count_ = 0;
+  uint64_t unhashed_id_count_ = 0;
 };
 
 }  // namespace proofledger

@@ -138,15 +138,20 @@ void IdTrieView::set_state(Height height, AccountId account_id, const IdSlot& sl
 void IdTrieView::unset_state(Height height, AccountId account_id, const IdSlot& slot, uint32_t index) {
   const AccountSlot key{account_id, slot};
   while (!try_remove_change(pending_blocks_, height, key, index)) {
-    assert_change_exists(!versions_.empty() && versions_.back().block.height == height, height, key, index);
+    assert_change_exists(!versions_.empty() && versions_.back().blocks.back().height == height, height, key, index);
     remove_newest_version();
   }
   if (pending_states_) pending_states_->at(key).set_state(index, AttemptState::unused);
 }
 
 void IdTrieView::finalize(Height height) {
+  const auto spans_height = [&](const Version& version) {
+    return version.blocks.front().height <= height && height < version.blocks.back().height;
+  };
+  const auto removed_count = versions_.end() - std::ranges::find_if(versions_, spans_height);
+  for (ptrdiff_t count = 0; count < removed_count; ++count) remove_newest_version();
   create_versions(height);
-  while (!versions_.empty() && versions_.front().block.height <= height) finalize_oldest_version();
+  while (!versions_.empty() && versions_.front().blocks.back().height <= height) finalize_oldest_version();
   shrink_table(newest_roots_);
   store_->height_ = height;
 }
@@ -170,15 +175,21 @@ const SharedIdNode* IdTrieView::get_hashed_root(AccountId account_id) const {
 }
 
 void IdTrieView::create_versions(Height height) const {
-  while (!pending_blocks_.empty() && pending_blocks_.front().height <= height) create_version();
+  while (!pending_blocks_.empty() && pending_blocks_.front().height <= height) create_version(1);
 }
 
-void IdTrieView::create_version() const {
-  ChangedBlock& block = pending_blocks_.front();
-  PROOFLEDGER_ASSERT(versions_.empty() || versions_.back().block.height <= block.height,
-                     "an id changes at height {} after one at height {}", block.height, versions_.back().block.height);
-  std::vector<std::pair<AccountId, uint32_t>> order(block.changes.size());
-  for (uint32_t index = 0; index < order.size(); ++index) order[index] = {block.changes[index].key.account_id, index};
+void IdTrieView::create_version(size_t block_count) const {
+  const auto end = pending_blocks_.begin() + static_cast<ptrdiff_t>(block_count);
+  const Height previous_height = versions_.empty() ? 0 : versions_.back().blocks.back().height;
+  PROOFLEDGER_ASSERT(previous_height <= pending_blocks_.front().height,
+                     "an id changes at height {} after one at height {}", pending_blocks_.front().height,
+                     previous_height);
+  std::vector<std::pair<AccountId, const IdChange*>> order;
+  order.reserve(pending_blocks_.front().changes.size());
+  for (auto block = pending_blocks_.begin(); block != end; ++block) {
+    block->changes.shrink_to_fit();
+    for (const IdChange& change : block->changes) order.emplace_back(change.key.account_id, &change);
+  }
   sort_by_integer_key(std::span(order), [](const auto& element) { return element.first; });
 
   // The entries of each account are consecutive.
@@ -188,8 +199,8 @@ void IdTrieView::create_version() const {
   version.tries.reserve(
       1 + std::transform_reduce(order.begin() + 1, order.end(), order.begin(), size_t{0}, std::plus(),
                                 [](const auto& next, const auto& previous) { return next.first != previous.first; }));
-  for (const auto& [account_id, index] : order) {
-    const IdChange& change = block.changes[index];
+  for (const auto& [account_id, change_pointer] : order) {
+    const IdChange& change = *change_pointer;
     const bool is_first = version.tries.empty() || version.tries.back().account_id != account_id;
     if (is_first) version.tries.push_back({.account_id = account_id});
     if (is_first || count_common_bits(entries.back().slot, change.key.slot) != slot_bit_count) {
@@ -212,10 +223,9 @@ void IdTrieView::create_version() const {
   add_id_entries(updates, workers_);
 
   for (const ChangedTrie& trie : version.tries) newest_roots_[trie.account_id] = trie.new_root.get();
-  version.block = std::move(block);
-  version.block.changes.shrink_to_fit();
+  std::move(pending_blocks_.begin(), end, std::back_inserter(version.blocks));
   versions_.push_back(std::move(version));
-  pending_blocks_.pop_front();
+  pending_blocks_.erase(pending_blocks_.begin(), end);
   pending_states_.reset();
 }
 
@@ -233,11 +243,11 @@ void IdTrieView::remove_newest_version() {
       replaced_tries.push_back({std::move(trie.new_root), trie.slot_count});
     }
   });
-  if (!pending_blocks_.empty() && pending_blocks_.front().height == version.block.height) {
-    std::ranges::copy(pending_blocks_.front().changes, std::back_inserter(version.block.changes));
+  if (!pending_blocks_.empty() && pending_blocks_.front().height == version.blocks.back().height) {
+    std::ranges::copy(pending_blocks_.front().changes, std::back_inserter(version.blocks.back().changes));
     pending_blocks_.pop_front();
   }
-  pending_blocks_.push_front(std::move(version.block));
+  std::move(version.blocks.rbegin(), version.blocks.rend(), std::front_inserter(pending_blocks_));
   versions_.pop_back();
   pending_states_.reset();
   release_id_tries(std::move(replaced_tries), workers_);

@@ -78,6 +78,11 @@ class IdTrieView final : public IdView {
 
   /// Hashes all changes. Until the next change, any thread may then call get_trie() and compute_root().
   void update_tries() const { create_versions(UINT64_MAX); }
+  /// Likewise, but as one version for all heights, which share the work. Undoing or finalizing only some of those
+  /// heights hashes them again.
+  void update_tries_together() const {
+    if (!pending_blocks_.empty()) create_version(pending_blocks_.size());
+  }
   /// Returns the account's trie with all changes.
   IdNodePtr get_trie(AccountId account_id) const { return update_trie(account_id); }
 
@@ -108,9 +113,10 @@ class IdTrieView final : public IdView {
     const SharedIdNode* old_root = nullptr;
     IdNodePtr new_root;
   };
-  /// The tries after all or some changes of a block.
+  /// The tries after all or some changes of consecutive blocks.
   struct Version {
-    ChangedBlock block;
+    /// Not empty.
+    std::vector<ChangedBlock> blocks;
     /// By ascending account.
     std::vector<ChangedTrie> tries;
   };
@@ -121,8 +127,8 @@ class IdTrieView final : public IdView {
   const SharedIdNode* get_hashed_root(AccountId account_id) const;
   /// Hashes the pending changes up to `height`.
   void create_versions(Height height) const;
-  /// Hashes the first of `pending_blocks_`.
-  void create_version() const;
+  /// Hashes the first `block_count` of `pending_blocks_`.
+  void create_version(size_t block_count) const;
   /// Makes the changes of the newest version pending again.
   void remove_newest_version();
   void finalize_oldest_version();

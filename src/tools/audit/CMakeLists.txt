@@ -1,1 +1,1 @@
-add_module(audit proofledger_client proofledger_history Boost::json)
+add_module(audit proofledger_client proofledger_execution proofledger_history Boost::json)

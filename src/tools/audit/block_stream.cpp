@@ -1,6 +1,7 @@
 #include "audit/block_stream.hpp"
 
 #include "base/parallel.hpp"
+#include "execution/id_prefetcher.hpp"
 
 namespace proofledger {
 namespace {
@@ -49,7 +50,8 @@ Status BlockStream::start_blocks() {
     const bool verifies_signatures = options_.signature_shard && options_.signature_shard->contains(next_height_);
     blocks_.push_back(std::async(std::launch::async, [this, header = headers_.front(), verifies_signatures] {
       return prepare_block(chain_id_, source_, header, verifies_signatures).map([&](BlockPtr block) {
-        return CertifiedBlock{header, std::move(block)};
+        IdReadSetPtr read_set = options_.id_store ? read_block_ids(options_.id_store, *block) : nullptr;
+        return CertifiedBlock{header, std::move(block), std::move(read_set)};
       });
     }));
   }

@@ -5,17 +5,12 @@
 
 #include "audit/block_source.hpp"
 #include "base/shard.hpp"
-#include "ledger/executor.hpp"
+#include "execution/final_block_pipeline.hpp"
 
 namespace proofledger {
 
-struct CertifiedBlock {
-  BlockHeader header;
-  /// It has the ordering id of `header`.
-  BlockPtr block;
-};
-
-/// Returns final blocks by ascending height. It fetches them and verifies their signatures ahead, on all cores.
+/// Returns final blocks by ascending height. It fetches them, verifies their signatures and reads their ids ahead, on
+/// all cores.
 class BlockStream {
  public:
   struct Options {
@@ -25,6 +20,8 @@ class BlockStream {
     Shard block_shard;
     /// The heights whose signatures are verified; none if empty.
     std::optional<Shard> signature_shard;
+    /// If set, each block gets its id_read_set from this store.
+    std::shared_ptr<const IdStore> id_store;
   };
 
   BlockStream(const Hash& chain_id, BlockSource& source, const Options& options)

@@ -22,6 +22,18 @@ uint64_t draw_file_number() {
   return std::uniform_int_distribution<uint64_t>()(random);
 }
 
+Result<std::optional<CertifiedBlock>> take_child_block(BlockStream& stream, const BlockHeader& parent) {
+  auto next = stream.take_block();
+  if (!next || !*next) return next;
+  const BlockDescriptor& descriptor = (*next)->block->descriptor;
+  if (descriptor.height == parent.height + 1 && descriptor.parent_ordering_id == parent.ordering_id &&
+      (*next)->header.height == descriptor.height) {
+    return next;
+  }
+  return make_error("header_mismatch", "final block {} is not the child of final block {}", (*next)->header.height,
+                    parent.height);
+}
+
 }  // namespace
 
 Result<Replay> Replay::create(const ChainContext& chain, FileSystem& file_system,
@@ -123,7 +135,9 @@ void Replay::save_state() {
 void Replay::flush_ids() {
   flushed_transaction_count_ = progress_.transaction_count;
   if (state_) return save_state();
-  flush_ids_to_scratch_file(id_store_, id_memory_size, draw_file_number());
+  if (scratch_flush_.valid()) scratch_flush_.get();
+  scratch_flush_ =
+      std::async(std::launch::async, flush_ids_to_scratch_file, id_store_, id_memory_size, draw_file_number());
 }
 
 size_t Replay::get_validator_count() const {
@@ -135,45 +149,51 @@ Status Replay::run(BlockSource& source, const ReplayOptions& options) {
       chain_->chain_id, source,
       {.first_height = get_header().height + 1,
        .last_height = options.last_height,
-       .signature_shard = options.verifies_signatures ? std::optional(options.signature_shard) : std::nullopt});
+       .signature_shard = options.verifies_signatures ? std::optional(options.signature_shard) : std::nullopt,
+       .id_store = id_store_});
+  FinalBlockPipeline pipeline(*executor_, *committer_, FinalBlockPipeline::RootCheck::every_block);
+  const Status status = apply_blocks(stream, pipeline, options);
+  pipeline.stop();
+  if (scratch_flush_.valid()) scratch_flush_.get();
+  return status;
+}
+
+Status Replay::apply_blocks(BlockStream& stream, FinalBlockPipeline& pipeline, const ReplayOptions& options) {
+  BlockHeader parent = get_header();
+  uint64_t added_transaction_count = progress_.transaction_count;
+  // Set at the end of the stream. The blocks before its error are still checked.
+  std::optional<Status> stream_status;
   while (!options.is_stopping || !options.is_stopping()) {
-    const auto next = stream.take_block();
-    PROOFLEDGER_RETURN_IF_ERROR(next);
-    if (!*next) break;
-    PROOFLEDGER_RETURN_IF_ERROR(apply_block((*next)->block, (*next)->header));
-    if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(get_header()));
-    if (progress_.transaction_count - flushed_transaction_count_ >= options.id_flush_transaction_count) flush_ids();
+    const bool is_flush_due =
+        added_transaction_count - flushed_transaction_count_ >= options.id_flush_transaction_count;
+    if (!pipeline.is_empty() && (stream_status || is_flush_due || pipeline.should_finalize())) {
+      const Result<CommittedBlockPtr> committed = pipeline.finalize_block();
+      PROOFLEDGER_RETURN_IF_ERROR(committed);
+      record_block(**committed);
+      if (options.on_header) PROOFLEDGER_RETURN_IF_ERROR(options.on_header(get_header()));
+    } else if (is_flush_due) {
+      pipeline.stop();
+      flush_ids();
+    } else if (stream_status) {
+      return *stream_status;
+    } else if (auto next = take_child_block(stream, parent); next && *next) {
+      parent = (*next)->header;
+      added_transaction_count += (*next)->block->transactions.size();
+      pipeline.add_block(std::move(**next));
+    } else {
+      stream_status = next ? Status() : tl::unexpected(next.error());
+    }
   }
   return {};
 }
 
-Status Replay::apply_block(BlockPtr block, const BlockHeader& certified_header) {
-  const Height height = certified_header.height;
-  if (block->descriptor.height != get_header().height + 1 ||
-      block->descriptor.parent_ordering_id != get_header().ordering_id) {
-    return make_error("header_mismatch", "final block {} is not the child of final block {}", height,
-                      get_header().height);
-  }
-  progress_.transaction_count += block->transactions.size();
-  const ExecutedBlockPtr executed = executor_->replay_block(std::move(block), certified_header.next_membership_hash);
-  committer_->append_block(executed);
-  const BlockHeader replayed_header = committer_->commit_block(height)->header;
-  if (replayed_header != certified_header) {
-    return make_error("header_mismatch",
-                      "the replay of block {} yields header {} with state root {}, but header {} with state root {} "
-                      "is final",
-                      height, format_hex(hash_header(replayed_header)), format_hex(replayed_header.state_root),
-                      format_hex(hash_header(certified_header)), format_hex(certified_header.state_root));
-  }
-  executor_->finalize(height);
-  committer_->finalize(height);
-  progress_.header = replayed_header;
-  if (executed->change_index) {
-    progress_.checkpoints.push_back({replayed_header.epoch + 1, hash_header(replayed_header)});
-    progress_.membership = executed->next_membership->membership;
-    progress_.base_header = replayed_header;
-  }
-  return {};
+void Replay::record_block(const CommittedBlock& block) {
+  progress_.transaction_count += block.header.transaction_count;
+  progress_.header = block.header;
+  if (!block.executed->change_index) return;
+  progress_.checkpoints.push_back({block.header.epoch + 1, hash_header(block.header)});
+  progress_.membership = block.executed->next_membership->membership;
+  progress_.base_header = block.header;
 }
 
 void Replay::scan_accounts(const std::function<void(AccountId, const Account&)>& visit) {

@@ -74,7 +74,8 @@ class Replay {
   Status load_state(FileSystem& file_system, const std::filesystem::path& path,
                     const std::filesystem::path& page_directory, const ErrorCode& mismatch_code);
   void flush_ids();
-  Status apply_block(BlockPtr block, const BlockHeader& certified_header);
+  Status apply_blocks(BlockStream& stream, FinalBlockPipeline& pipeline, const ReplayOptions& options);
+  void record_block(const CommittedBlock& block);
 
   const ChainContext* chain_;
   std::shared_ptr<IdStore> id_store_;
@@ -83,6 +84,8 @@ class Replay {
   ReplayProgress progress_;
   uint64_t flushed_transaction_count_;
   std::optional<AuditState> state_;
+  /// Runs beside the replay of later blocks.
+  std::future<void> scratch_flush_;
 };
 
 }  // namespace proofledger
