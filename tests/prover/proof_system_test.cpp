@@ -124,6 +124,30 @@ TEST_F(StepQueueTest, EveryTreeShapeProvesTheBlock) {
   }
 }
 
+TEST_F(StepQueueTest, CollectionMergesPartialResultsThatStartAfterAnyStep) {
+  request.merge_arity = 4;
+  for (int step_count = 0; step_count < 9; ++step_count) {
+    queue.add_job(request, 1000, TimePoint());
+    for (int index = 0; index < step_count; ++index) ASSERT_FALSE(run_step(queue.take_next_step()));
+    std::vector<JobResult> results = queue.start_partial_results(1);
+    while (queue.find_next_step() != nullptr) {
+      if (auto result = run_step(queue.take_next_step())) results.push_back(*result);
+    }
+    EXPECT_EQ(std::ranges::count(results, false, &JobResult::is_partial), 1);
+    EXPECT_FALSE(results.back().is_partial);
+
+    queue.add_collection({.job_id = 2, .height = 1, .merge_arity = 4}, TimePoint());
+    std::optional<JobResult> collected;
+    // The last part first, and each twice.
+    for (size_t index = 2 * results.size(); index-- > 0 && !collected;) {
+      collected = queue.add_part(2, std::get<Proof>(results[index / 2].result));
+      while (queue.find_next_step() != nullptr) collected = run_step(queue.take_next_step());
+    }
+    EXPECT_TRUE(collected && verify_as_block_proof(std::get<Proof>(collected->result))) << step_count;
+    EXPECT_EQ(queue.get_size(), 0U);
+  }
+}
+
 TEST_F(StepQueueTest, UnequalSegmentsProveTheBlock) {
   queue.add_job(request, 1000, TimePoint(), {3, 2, 1});
   run_step(queue.take_next_step());

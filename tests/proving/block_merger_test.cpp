@@ -67,6 +67,37 @@ TEST_F(BlockMergerTest, OneMergeOfThreeChildrenFollowsTheLastRange) {
   EXPECT_THAT(merge_ranges({0, 1, 2, 3, 4, 5, 6, 7}), ElementsAre(3));
 }
 
+TEST_F(BlockMergerTest, MergesTheRangesItselfOnlyWhenTheCollectionIsOverdue) {
+  ASSERT_TRUE(merger.start_collection(block_key));
+  transport.messages.clear();
+  EXPECT_THAT(merge_ranges({0, 1, 2, 3, 4, 5, 6}), IsEmpty());
+  EXPECT_THAT(merge_ranges({0, 1, 2, 3, 4, 5, 6, 7}), IsEmpty());
+  simulator.run_for(30ms);
+  EXPECT_THAT(merge_ranges({0, 1, 2, 3, 4, 5, 6, 7}), ElementsAre(8));
+  finish_jobs();
+  EXPECT_FALSE(merger.start_collection({.height = 2}));
+  simulator.run_for(1s);
+  EXPECT_TRUE(merger.start_collection({.height = 2}));
+}
+
+TEST_F(BlockMergerTest, PublishesOnlyACollectedProofThatFitsTheChain) {
+  const auto collect = [&](const Checkpoint& begin, const Checkpoint& end) {
+    simulator.run_for(1s);
+    results.push_back({merger.start_collection(block_key).value().job_id, make_proof(begin, end)});
+    finish_jobs();
+    merger.update(0);
+    return proofs.get_added_count();
+  };
+  Checkpoint wrong_begin = get_boundary(0);
+  wrong_begin.state_root.bytes[0] ^= 1;
+  EXPECT_EQ(collect(wrong_begin, get_boundary(1)), 0);
+  Checkpoint fork_end = get_boundary(1);
+  fork_end.sealed_block.ordering_id.bytes[0] ^= 1;
+  EXPECT_EQ(collect(get_boundary(0), fork_end), 0);
+  EXPECT_EQ(collect(get_boundary(0), ranges[3].statement.end), 0);
+  EXPECT_EQ(collect(get_boundary(0), get_boundary(1)), 1);
+}
+
 TEST_F(BlockMergerTest, IgnoresAnEarlyMergeOfARangeThatWasReplaced) {
   const Proof true_range = ranges[3];
   ranges[3].statement.end.open_ordering_id.bytes[0] ^= 1;

@@ -35,6 +35,26 @@ TEST_F(ProofPoolTest, DropsOnlyTheProofThatContradictsTheTrueCheckpoint) {
   EXPECT_FALSE(proofs.is_range_proven(*block, {5, 10}));
 }
 
+TEST_F(ProofPoolTest, OverlappingProofsCoverARangeDespiteALongerDeadEnd) {
+  const auto announce_range = [&](uint32_t sender_index, uint32_t begin, uint32_t end) {
+    Checkpoint first = make_middle_checkpoint(1);
+    Checkpoint last = first;
+    first.transaction_index = begin;
+    last.transaction_index = end;
+    announce_proof(sender_index, make_proof(first, last));
+  };
+  announce_range(1, 1, 6);
+  announce_range(2, 1, 4);
+  announce_range(2, 7, 8);
+  EXPECT_FALSE(proofs.is_range_proven(*block, {1, 8}));
+  announce_range(2, 4, 7);
+  EXPECT_TRUE(proofs.is_range_proven(*block, {1, 8}));
+  EXPECT_TRUE(proofs.has_proof_from(2, *block, {1, 8}));
+  EXPECT_FALSE(proofs.has_proof_from(1, *block, {1, 8}));
+  announce_range(1, 6, 8);
+  EXPECT_EQ(proofs.select_pieces(*block).size(), 2);
+}
+
 TEST_F(ProofPoolTest, ConfirmsOnlyABlockProofThatBeginsAtTheTrueParent) {
   Checkpoint wrong_begin = get_boundary(0);
   wrong_begin.state_root = make_test_hash(1);
@@ -72,7 +92,7 @@ TEST_F(ProofPoolTest, BansTheSenderOfAProofThatDoesNotVerify) {
   proof.statement.end.state_root = make_test_hash(1);
   announce_proof(3, proof);
   EXPECT_TRUE(proofs.is_banned(3));
-  EXPECT_FALSE(proofs.find_piece(*block, 0));
+  EXPECT_FALSE(proofs.has_proofs(*block));
 }
 
 }  // namespace

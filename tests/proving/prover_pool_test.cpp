@@ -78,6 +78,46 @@ class ProverPoolTest : public HolderFixture {
   size_t error_count = 0;
 };
 
+class PartialResultTest : public ProverPoolTest {
+ protected:
+  /// Submits a job of transactions 0 to 31, and answers it with the `ranges`. The last of them ends the answer.
+  void answer_with_ranges(const std::vector<ProofRange>& ranges) {
+    SegmentWitness witness{.parent_header = genesis_header, .transactions = std::vector<Transaction>(32)};
+    witness.descriptor.transaction_count = 100;
+    pool.submit_job(
+        1, witness, 4, [this](const Result<Proof>&) { ++proof_count; }, 0, [this](const Proof&) { ++partial_count; });
+    const uint64_t job_id = take_job_ids(0).at(0);
+    for (const ProofRange& range : ranges) {
+      Checkpoint begin = make_boundary_checkpoint(genesis_header);
+      Checkpoint end = begin;
+      begin.transaction_index = range.begin;
+      end.transaction_index = range.end;
+      receive(0, JobResult{.job_id = job_id, .result = make_proof(begin, end), .is_partial = &range != &ranges.back()});
+    }
+    run_for(10ms);
+  }
+
+  size_t partial_count = 0;
+};
+
+TEST_F(PartialResultTest, ResultsThatCoverTheJobEndIt) {
+  answer_with_ranges({{8, 16}, {16, 32}, {0, 8}});
+  EXPECT_EQ(partial_count, 2);
+  EXPECT_EQ(proof_count, 1);
+}
+
+TEST_F(PartialResultTest, GapMakesAnotherProverRepeatTheJob) {
+  answer_with_ranges({{16, 32}, {0, 8}});
+  EXPECT_EQ(proof_count, 0);
+  EXPECT_EQ(answer_jobs(4), 1);
+  EXPECT_EQ(proof_count, 1);
+}
+
+TEST_F(PartialResultTest, ResultBeyondTheJobIsNotPassedOn) {
+  answer_with_ranges({{16, 40}, {0, 16}});
+  EXPECT_EQ(partial_count + proof_count, 0);
+}
+
 TEST_F(ProverPoolTest, GivesEachOwnedThreadOneJobOfAWave) {
   submit_jobs(8);
   EXPECT_EQ(answer_jobs(0), 4U);

@@ -24,6 +24,8 @@ struct JobRequest {
   /// The prover splits a witness into this many segments, which it proves in parallel and merges.
   uint32_t segment_count = 1;
   uint32_t merge_arity = merge_child_count_max;
+  /// If true, a prover that is behind schedule answers with several adjacent proofs, in any order, instead of merging.
+  bool accepts_partial_results = false;
 };
 
 /// Drops the steps of a job that have not started. It is not answered.
@@ -31,7 +33,22 @@ struct JobCancellation {
   uint64_t job_id = 0;
 };
 
-using ProverRequest = std::variant<JobRequest, JobCancellation>;
+/// Starts a job that merges the proofs of the block at `height` as they arrive, until it has the block's proof.
+struct CollectionRequest {
+  uint64_t job_id = 0;
+  Height height = 0;
+  uint32_t merge_arity = merge_child_count_max;
+};
+
+/// A proof for the job of a CollectionRequest from the producer at `producer_index`. Any producer may send it. It is
+/// not answered.
+struct CollectionPart {
+  uint32_t producer_index = 0;
+  uint64_t job_id = 0;
+  Proof proof;
+};
+
+using ProverRequest = std::variant<JobRequest, JobCancellation, CollectionRequest, CollectionPart>;
 
 /// A prover's first message on every link. A prover that is about to stop sends it again, with 0 threads.
 struct ProverCapacity {
@@ -47,6 +64,10 @@ struct JobResult {
   uint32_t duration_ms = UINT32_MAX;
   /// For how long the work that the prover had at the arrival of the job would occupy all its slots.
   uint32_t queue_ms = 0;
+  /// True if further results of the job follow.
+  bool is_partial = false;
+  /// As `pace_percent`, for merges. They have priority, so the load of a collection does not change it.
+  uint16_t merge_pace_percent = 100;
 };
 
 using ProverResponse = std::variant<ProverCapacity, JobResult>;

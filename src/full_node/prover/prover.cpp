@@ -22,6 +22,9 @@ constexpr size_t queued_size_per_transaction = 4096;
 /// domain, which may have borrowed this prover, and of any other.
 constexpr uint32_t neighbor_share_divisor = 2;
 constexpr uint32_t remote_share_divisor = 16;
+/// A job may take the cost of this many merged children beyond its segments, twice what its merges need, before its
+/// results are partial.
+constexpr int64_t partial_result_child_count = 12;
 
 /// By StepKind.
 constexpr std::array step_names{"prover_merge", "prover_split", "prover_segment"};
@@ -113,6 +116,9 @@ class Prover final : public Node {
     auto request = decode<ProverRequest>(message);
     PROOFLEDGER_RETURN_IF_ERROR(request);
     if (auto* job = std::get_if<JobRequest>(&*request)) return enqueue_job(peer.index, std::move(*job), message.size());
+    if (const auto* collection = std::get_if<CollectionRequest>(&*request))
+      return start_collection(peer.index, *collection);
+    if (auto* part = std::get_if<CollectionPart>(&*request)) return add_part(std::move(*part));
     queues_[peer.index].steps.cancel_job(std::get<JobCancellation>(*request).job_id);
     return {};
   }
@@ -159,12 +165,59 @@ class Prover final : public Node {
     const std::vector<Duration> slot_delays = estimate_delays();
     std::vector<uint32_t> segment_sizes = plan_segments(job, slot_delays);
     const Duration queued_cost = std::reduce(slot_delays.begin(), slot_delays.end()) / slot_count_;
+    if (job.accepts_partial_results) schedule_partial_results(producer_index, job, queued_cost);
     queues_[producer_index].steps.add_job(std::move(job), encoded_size, runtime_.scheduler.get_time(),
                                           std::move(segment_sizes),
                                           std::chrono::round<Duration>(queued_cost / get_slot_rate()));
     return_job_if_over_quota(producer_index, job_id);
     start_steps();
     return {};
+  }
+
+  Status start_collection(uint32_t producer_index, const CollectionRequest& request) {
+    PROOFLEDGER_RETURN_IF_ERROR(validate_merge_arity(request.merge_arity));
+    if (is_draining_) {
+      return_job(producer_index, request.job_id, "the prover is stopping");
+      return {};
+    }
+    queues_[producer_index].steps.add_collection(request, runtime_.scheduler.get_time());
+    return_job_if_over_quota(producer_index, request.job_id);
+    return {};
+  }
+
+  Status add_part(CollectionPart part) {
+    if (part.proof.argument.size() > get_profile().proof_size) {
+      return make_error("job_invalid", "the proof has {} bytes, expected at most {}", part.proof.argument.size(),
+                        get_profile().proof_size);
+    }
+    // A merge of a later epoch would hold up the other steps of the collection's producer.
+    if (part.producer_index >= queues_.size() || part.proof.statement.context.epoch != epoch_->chain->membership.epoch)
+      return {};
+    if (std::optional<JobResult> result =
+            queues_[part.producer_index].steps.add_part(part.job_id, std::move(part.proof)))
+      send_response(part.producer_index, std::move(*result));
+    return_job_if_over_quota(part.producer_index, part.job_id);
+    start_steps();
+    return {};
+  }
+
+  /// A job that outlasts its cost in the profile probably has one of the last segments of its block. Merging here would
+  /// put every level of the job's tree behind that segment.
+  void schedule_partial_results(uint32_t producer_index, const JobRequest& job, Duration queued_cost) {
+    const auto* witness = std::get_if<SegmentWitness>(&job.input);
+    if (witness == nullptr || job.segment_count == 1 || job.segment_count > slot_count_) return;
+    const ProofProfile& profile = get_profile();
+    const Duration segment_cost =
+        compute_transfer_cost(profile) * static_cast<int64_t>(sum_weights(witness->transactions)) / job.segment_count;
+    // With a backlog, later blocks wait for threads and not for merges.
+    if (queued_cost > compute_transfer_cost(profile) * compute_segment_size_max(profile)) return;
+    const Duration delay = queued_cost + segment_cost + partial_result_child_count * compute_merged_child_cost(profile);
+    runtime_.scheduler.schedule(delay, [this, producer_index, job_id = job.job_id] {
+      if (producer_index >= queues_.size()) return;
+      for (JobResult& result : queues_[producer_index].steps.start_partial_results(job_id))
+        send_response(producer_index, std::move(result));
+      start_steps();
+    });
   }
 
   /// Returns the CPU time under the profile that a slot works off in a unit of time.
@@ -224,8 +277,10 @@ class Prover final : public Node {
   }
 
   /// Other steps share the cores with running segments, because each level of merges would otherwise wait for one.
+  /// A segment does not wait for collections, so their load shows in the pace, and shrinks this prover's share.
   bool has_free_slot(StepKind kind) const {
-    return (kind == StepKind::segment ? running_count_ : running_count_ - running_segment_count_) < slot_count_;
+    return (kind == StepKind::segment ? running_count_ - running_collection_count_
+                                      : running_count_ - running_segment_count_) < slot_count_;
   }
 
   /// Of the producers whose next step can start, returns the one farthest below its share of the threads. Shares count
@@ -268,13 +323,14 @@ class Prover final : public Node {
     ++running_count_;
     ++queues_[producer_index].running_count;
     running_segment_count_ += step->kind == StepKind::segment;
+    running_collection_count_ += step->is_collection;
     const uint32_t thread_count = step->kind == StepKind::split ? 1 : slot_width_;
     const auto running = std::make_shared<RunningStep>(RunningStep{.pending_thread_count = thread_count});
     const auto finish_thread = [this, step, running, producer_index, start_time = runtime_.scheduler.get_time()] {
       if (--running->pending_thread_count > 0) return;
       queues_[producer_index].service_time += runtime_.scheduler.get_time() - start_time;
       timer_.record_step(step_names[static_cast<size_t>(step->kind)], start_time);
-      if (step->kind == StepKind::segment && running->output) measure_pace(*step, start_time);
+      if (step->kind != StepKind::split && running->output) measure_pace(*step, start_time);
       finish_step(producer_index, *step, std::move(running->output));
     };
     const bool is_segment = step->kind == StepKind::segment;
@@ -290,7 +346,7 @@ class Prover final : public Node {
 
   void measure_pace(const Step& step, TimePoint start_time) {
     const Duration cost = compute_step_cost(step, get_profile()) / slot_width_;
-    pace_.add_sample(runtime_.scheduler.get_time() - start_time, cost);
+    (step.kind == StepKind::segment ? pace_ : merge_pace_).add_sample(runtime_.scheduler.get_time() - start_time, cost);
   }
 
   void finish_step(uint32_t producer_index, const Step& step, Result<StepOutput> output) {
@@ -298,11 +354,14 @@ class Prover final : public Node {
     --running_count_;
     --queues_[producer_index].running_count;
     running_segment_count_ -= step.kind == StepKind::segment;
+    running_collection_count_ -= step.is_collection;
     if (output) count_step(step);
     if (std::optional<JobResult> result = queues_[producer_index].steps.finish_step(step, std::move(output))) {
-      timer_.record_step(step.is_merge_job ? "prover_merge_job" : "prover_witness_job", step.arrival_time);
+      if (!result->is_partial && !step.is_collection)
+        timer_.record_step(step.is_merge_job ? "prover_merge_job" : "prover_witness_job", step.arrival_time);
       counters_["rejected_jobs_total"] += std::holds_alternative<Error>(result->result);
       result->pace_percent = pace_.get_percent();
+      result->merge_pace_percent = merge_pace_.get_percent();
       result->duration_ms = static_cast<uint32_t>((runtime_.scheduler.get_time() - step.arrival_time) / 1ms);
       send_response(producer_index, std::move(*result));
     }
@@ -342,6 +401,7 @@ class Prover final : public Node {
   std::vector<ProducerQueue> queues_;
   /// Of segments. Their waiting does not count, so it is independent of the load.
   PaceMeter pace_{/*horizon=*/3s};
+  PaceMeter merge_pace_{/*horizon=*/3s};
   /// Of the running steps.
   std::map<const Step*, TimePoint> start_times_;
   bool is_draining_ = false;
@@ -350,6 +410,7 @@ class Prover final : public Node {
   Duration last_service_time_{};
   uint32_t running_count_ = 0;
   uint32_t running_segment_count_ = 0;
+  uint32_t running_collection_count_ = 0;
   std::map<std::string, uint64_t> counters_{{"rejected_jobs_total", 0},
                                             {"proven_segments_total", 0},
                                             {"proven_transfers_total", 0},

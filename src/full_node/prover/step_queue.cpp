@@ -25,8 +25,12 @@ void add_waiting_step(ProverLoad& load, const Step& step, const ProofProfile& pr
   for (const uint32_t size : step.segment_sizes) load.waiting_steps.push_back(compute_transfer_cost(profile) * size);
 }
 
+Status validate_merge_arity(uint32_t merge_arity) {
+  return check_count("merge_arity", merge_arity, 2, merge_child_count_max);
+}
+
 Status validate_job_size(const JobRequest& request, const ProofProfile& profile) {
-  PROOFLEDGER_RETURN_IF_ERROR(check_count("merge_arity", request.merge_arity, 2, merge_child_count_max));
+  PROOFLEDGER_RETURN_IF_ERROR(validate_merge_arity(request.merge_arity));
   if (const auto* merge = std::get_if<MergeInput>(&request.input)) {
     return check_count("the number of children", merge->children.size(), 2, job_proof_count_max);
   }
@@ -59,6 +63,7 @@ void StepQueue::add_job(JobRequest request, size_t encoded_size, TimePoint arriv
   Job& job = entry->second;
   job.arrival_time = arrival_time;
   job.queue_time = queue_time;
+  job.merge_arity = request.merge_arity;
   job.is_merge = std::holds_alternative<MergeInput>(request.input);
   if (auto* merge = std::get_if<MergeInput>(&request.input)) {
     job.height = merge->children.front().statement.begin.sealed_block.height + 1;
@@ -78,11 +83,44 @@ void StepQueue::add_job(JobRequest request, size_t encoded_size, TimePoint arriv
   size_ += job.size;
 }
 
-void StepQueue::add_step(const Job& job, StepKind kind, size_t node_index, JobInput input,
+void StepQueue::add_collection(const CollectionRequest& request, TimePoint arrival_time) {
+  const Job job{.id = request.job_id,
+                .sequence = ++job_count_,
+                .height = request.height,
+                .size = sizeof(Job) + sizeof(Step),
+                .arrival_time = arrival_time,
+                .collection = ProofCollection(request.height, request.merge_arity)};
+  if (jobs_.try_emplace(job.id, job).second) size_ += job.size;
+}
+
+std::optional<JobResult> StepQueue::add_part(uint64_t job_id, Proof proof) {
+  const auto found = jobs_.find(job_id);
+  // The part, and the merges that it permits.
+  const size_t size = 3 * (sizeof(Step) + sizeof(Proof) + proof.argument.size());
+  if (found == jobs_.end() || !found->second.collection || !found->second.collection->add_part(std::move(proof)))
+    return std::nullopt;
+  found->second.size += size;
+  size_ += size;
+  return update_collection(found->second);
+}
+
+std::optional<JobResult> StepQueue::update_collection(Job& job) {
+  if (const Proof* proof = job.collection->find_block_proof()) {
+    JobResult result{job.id, *proof};
+    cancel_job(job.id);
+    return result;
+  }
+  for (ProofCollection::Merge& merge : job.collection->take_merges())
+    add_step(job, StepKind::merge, merge.index, std::move(merge.input));
+  return std::nullopt;
+}
+
+void StepQueue::add_step(Job& job, StepKind kind, size_t node_index, JobInput input,
                          std::vector<uint32_t> segment_sizes) {
+  ++job.step_count;
   steps_.emplace(StepKey(kind, job.height, job.sequence, node_index),
                  Step{kind, job.id, job.sequence, node_index, std::move(input), std::move(segment_sizes),
-                      job.arrival_time, job.is_merge});
+                      job.arrival_time, job.is_merge, job.collection.has_value()});
 }
 
 void StepQueue::add_proof(Job& job, size_t node_index, Proof proof) {
@@ -90,7 +128,40 @@ void StepQueue::add_proof(Job& job, size_t node_index, Proof proof) {
   TreeNode& parent = job.nodes[node.parent_index];
   parent.children[node.child_offset] = std::move(proof);
   if (++parent.proven_child_count < parent.children.size()) return;
-  add_step(job, StepKind::merge, node.parent_index, MergeInput{std::move(parent.children)});
+  MergeInput merge;
+  for (std::optional<Proof>& child : std::exchange(parent.children, {})) merge.children.push_back(std::move(*child));
+  add_step(job, StepKind::merge, node.parent_index, std::move(merge));
+}
+
+std::vector<JobResult> StepQueue::start_partial_results(uint64_t job_id) {
+  const auto found = jobs_.find(job_id);
+  if (found == jobs_.end()) return {};
+  Job& job = found->second;
+  job.has_partial_results = true;
+  std::vector<Proof> proofs;
+  for (TreeNode& node : job.nodes) {
+    for (std::optional<Proof>& child : std::exchange(node.children, {})) {
+      if (child) proofs.push_back(std::move(*child));
+    }
+  }
+  std::ranges::sort(proofs, {}, [](const Proof& proof) { return proof.statement.begin.transaction_index; });
+  std::vector<MergeInput> runs;
+  for (Proof& proof : proofs) {
+    if (runs.empty() || runs.back().children.size() == job.merge_arity ||
+        runs.back().children.back().statement.end != proof.statement.begin)
+      runs.emplace_back();
+    runs.back().children.push_back(std::move(proof));
+  }
+  std::vector<JobResult> results;
+  for (MergeInput& run : runs) {
+    if (run.children.size() == 1) {
+      results.push_back({.job_id = job_id, .result = std::move(run.children.front()), .is_partial = true});
+    } else {
+      job.nodes.emplace_back();
+      add_step(job, StepKind::merge, job.nodes.size() - 1, std::move(run));
+    }
+  }
+  return results;
 }
 
 void StepQueue::cancel_job(uint64_t job_id) {
@@ -137,6 +208,7 @@ std::optional<JobResult> StepQueue::finish_step(const Step& step, Result<StepOut
   const auto found = jobs_.find(step.job_id);
   if (found == jobs_.end() || found->second.sequence != step.job_sequence) return std::nullopt;
   Job& job = found->second;
+  --job.step_count;
   if (!output) {
     cancel_job(step.job_id);
     return JobResult{step.job_id, std::move(output.error())};
@@ -152,7 +224,12 @@ std::optional<JobResult> StepQueue::finish_step(const Step& step, Result<StepOut
         split_size - std::min(split_size, estimate_witness_size(std::get<SegmentWitness>(step.input)));
     job.size += added_size;
     size_ += added_size;
-  } else if (step.node_index != 0) {
+  } else if (job.collection) {
+    job.collection->finish_merge(step.node_index, std::get<Proof>(std::move(*output)));
+    return update_collection(job);
+  } else if (job.has_partial_results && job.step_count > 0) {
+    return JobResult{.job_id = step.job_id, .result = std::get<Proof>(std::move(*output)), .is_partial = true};
+  } else if (!job.has_partial_results && step.node_index != 0) {
     add_proof(job, step.node_index, std::get<Proof>(std::move(*output)));
   } else {
     const auto queue_ms = static_cast<uint32_t>(job.queue_time / 1ms);

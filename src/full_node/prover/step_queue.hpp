@@ -3,6 +3,7 @@
 #include <map>
 
 #include "prover/messages.hpp"
+#include "prover/proof_collection.hpp"
 #include "prover/segment_planner.hpp"
 
 namespace proofledger {
@@ -24,6 +25,7 @@ struct Step {
   /// Of the job.
   TimePoint arrival_time;
   bool is_merge_job = false;
+  bool is_collection = false;
 };
 
 /// A split returns witnesses, and the other steps a proof.
@@ -37,6 +39,7 @@ void add_waiting_step(ProverLoad& load, const Step& step, const ProofProfile& pr
 
 /// Checks the limits of proof/job_size.hpp, which no honest producer exceeds.
 Status validate_job_size(const JobRequest& request, const ProofProfile& profile);
+Status validate_merge_arity(uint32_t merge_arity);
 
 /// The jobs of one producer, as steps. Each merge becomes ready as soon as its own children are proven.
 class StepQueue {
@@ -45,6 +48,10 @@ class StepQueue {
   /// empty, `segment_sizes` replace its even division into segments. The job's result reports `queue_time`.
   void add_job(JobRequest request, size_t encoded_size, TimePoint arrival_time,
                std::vector<uint32_t> segment_sizes = {}, Duration queue_time = {});
+  /// It is ignored if a job with its id is in progress.
+  void add_collection(const CollectionRequest& request, TimePoint arrival_time);
+  /// Returns the result of the job if `proof` ends it. Has no effect unless the job is a collection.
+  std::optional<JobResult> add_part(uint64_t job_id, Proof proof);
   void cancel_job(uint64_t job_id);
   void cancel_all_jobs();
   std::vector<uint64_t> list_unstarted_jobs() const;
@@ -52,8 +59,11 @@ class StepQueue {
   /// Returns the first waiting step by kind and then by height, or null.
   const Step* find_next_step() const { return steps_.empty() ? nullptr : &steps_.begin()->second; }
   Step take_next_step();
-  /// Returns the result of the job if `step` ends it. The step of a cancelled job has no effect.
+  /// Returns the result of the job if `step` ends it, or a partial one. The step of a cancelled job has no effect.
   std::optional<JobResult> finish_step(const Step& step, Result<StepOutput> output);
+  /// Makes each further proof of the job a result of its own, and returns the proofs that wait for a sibling. Adjacent
+  /// ones among those are merged first. Has no effect if the job has ended.
+  std::vector<JobResult> start_partial_results(uint64_t job_id);
 
   /// Appends the costs of the waiting steps and the future merges to `load`.
   void add_load(ProverLoad& load, const ProofProfile& profile) const;
@@ -65,7 +75,7 @@ class StepQueue {
   struct TreeNode {
     size_t parent_index = 0;
     size_t child_offset = 0;
-    std::vector<Proof> children;
+    std::vector<std::optional<Proof>> children;
     size_t proven_child_count = 0;
   };
   struct Job {
@@ -75,11 +85,17 @@ class StepQueue {
     size_t size = 0;
     TimePoint arrival_time;
     Duration queue_time{};
+    uint32_t merge_arity = 0;
     bool is_merge = false;
     bool is_started = false;
+    bool has_partial_results = false;
+    /// Waiting or running.
+    size_t step_count = 0;
     /// The root is first.
     std::vector<TreeNode> nodes;
     std::vector<size_t> leaf_indexes;
+    /// It replaces the nodes.
+    std::optional<ProofCollection> collection;
 
     /// Adds a tree of minimal depth whose subtrees have nearly equal sizes.
     void add_subtree(TreeNode root, size_t leaf_count, size_t arity);
@@ -87,9 +103,9 @@ class StepQueue {
   /// Kind, height, job sequence and node index.
   using StepKey = std::tuple<StepKind, Height, uint64_t, size_t>;
 
-  void add_step(const Job& job, StepKind kind, size_t node_index, JobInput input,
-                std::vector<uint32_t> segment_sizes = {});
+  void add_step(Job& job, StepKind kind, size_t node_index, JobInput input, std::vector<uint32_t> segment_sizes = {});
   void add_proof(Job& job, size_t node_index, Proof proof);
+  std::optional<JobResult> update_collection(Job& job);
 
   std::map<uint64_t, Job> jobs_;
   std::map<StepKey, Step> steps_;

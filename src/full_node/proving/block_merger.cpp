@@ -3,11 +3,74 @@
 namespace proofledger {
 namespace {
 
-constexpr Duration early_child_cost_min = 1ms;
 /// While only this many ranges are missing, runs shorter than the arity are merged too.
 constexpr size_t last_range_count = 2;
+constexpr Duration collection_backoff_min = 200ms;
+constexpr Duration collection_backoff_max = 30s;
 
 }  // namespace
+
+std::optional<CollectionId> BlockMerger::start_collection(const BlockKey& key) {
+  if (!context_.costs.has_short_merges() || context_.holder.get_time() < collection_resume_time_ ||
+      collections_.contains(key))
+    return find_collection(key);
+  const TaskId task = context_.provers.create_task();
+  const auto id = context_.provers.start_collection(task, key.height, [this, key](Result<Proof> proof) {
+    context_.holder.request_update();
+    if (proof) {
+      collections_.at(key).proof = std::move(*proof);
+    } else {
+      collections_.erase(key);
+      suspend_collections();
+    }
+  });
+  if (id) collections_[key] = {*id, task};
+  return id;
+}
+
+std::optional<CollectionId> BlockMerger::find_collection(const BlockKey& key) const {
+  const auto found = collections_.find(key);
+  return found == collections_.end() ? std::nullopt : std::optional(found->second.id);
+}
+
+bool BlockMerger::wait_for_collection(const BlockKey& key) {
+  const auto found = collections_.find(key);
+  if (found == collections_.end()) return false;
+  std::optional<TimePoint>& due_time = found->second.due_time;
+  const HolderContext& holder = context_.holder;
+  if (!due_time) {
+    // The last parts rarely need more levels of merges.
+    const Duration timeout = 3 * context_.costs.get_merge_arity() * context_.costs.get_merged_child_cost();
+    due_time = holder.get_time() + timeout;
+    holder.runtime.scheduler.schedule(timeout, holder.request_update);
+  }
+  return holder.get_time() < *due_time;
+}
+
+bool BlockMerger::publish_collected_proof(const BlockKey& key, Collection& collection) {
+  const BlockHeader* parent = context_.pipeline.find_header(key.height - 1);
+  if (!collection.proof || parent == nullptr) return false;
+  const Statement& statement = collection.proof->statement;
+  if (statement.begin != make_boundary_checkpoint(*parent) ||
+      statement.end.sealed_block.ordering_id != key.ordering_id) {
+    suspend_collections();
+    return true;
+  }
+  context_.proofs.publish_proof(std::move(*collection.proof));
+  return true;
+}
+
+// Any lessee can make a collection fail, and cannot be blamed for it.
+void BlockMerger::suspend_collections() {
+  const TimePoint now = context_.holder.get_time();
+  if (now < collection_resume_time_) return;
+  const bool has_failed_again =
+      now - collection_resume_time_ < std::max(collection_backoff_, 2 * collection_backoff_min);
+  collection_backoff_ = has_failed_again
+                            ? std::clamp(2 * collection_backoff_, collection_backoff_min, collection_backoff_max)
+                            : collection_backoff_min;
+  collection_resume_time_ = now + collection_backoff_;
+}
 
 void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof*>& pieces) {
   const BlockHeader* parent = context_.pipeline.find_header(key.height - 1);
@@ -20,6 +83,7 @@ void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof
     const Checkpoint& begin = pieces[index]->statement.begin;
     if (begin != pieces[index - 1]->statement.end) return resolve_conflict(key, begin.transaction_index);
   }
+  if (wait_for_collection(key)) return;
   std::vector<Proof> proofs;
   for (const Proof* child : apply_early_merges(key, pieces)) {
     if (child == nullptr) return;
@@ -30,6 +94,7 @@ void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof
                                 [this, key, start_time = context_.holder.get_time()](Result<Proof> proof) {
                                   context_.record_step("block_merge", start_time);
                                   tasks_.erase(key);
+                                  if (collections_.contains(key)) suspend_collections();
                                   if (proof) return context_.proofs.publish_proof(std::move(*proof));
                                   context_.holder.runtime.logger.error("cannot merge the proofs of block {}: {}",
                                                                        key.height, proof.error().message);
@@ -37,6 +102,7 @@ void BlockMerger::merge_block(const BlockKey& key, const std::vector<const Proof
 }
 
 void BlockMerger::merge_early(const BlockKey& key, const std::vector<const Proof*>& pieces, size_t missing_count) {
+  if (collections_.contains(key)) return;
   const size_t arity = context_.costs.get_merge_arity();
   // One cheap merge of all ranges takes less than the round trip of an early one.
   if (pieces.size() + missing_count <= arity || context_.costs.get_merged_child_cost() < early_child_cost_min) return;
@@ -107,6 +173,14 @@ void BlockMerger::update(Height proven_height) {
   const auto is_needed = [&](const BlockKey& key) {
     return key.height > proven_height && context_.pipeline.find_block(key) != nullptr;
   };
+  for (auto entry = collections_.begin(); entry != collections_.end();) {
+    if (is_needed(entry->first) && !publish_collected_proof(entry->first, entry->second)) {
+      ++entry;
+      continue;
+    }
+    context_.provers.cancel_task(entry->second.task);
+    entry = collections_.erase(entry);
+  }
   std::erase_if(early_merges_, [&](const auto& entry) {
     if (is_needed(entry.first)) return false;
     for (const EarlyMerge& merge : entry.second) context_.provers.cancel_task(merge.task);

@@ -10,6 +10,11 @@ namespace proofledger {
 /// Neither is shared between threads.
 inline constexpr Duration witness_cost = 8us;
 
+/// From this cost of a merged child on, merging proofs as they arrive is worth its round trips.
+inline constexpr Duration early_child_cost_min = 1ms;
+/// Up to this cost of a merged child, a merge delays the segments of its prover by little.
+inline constexpr Duration short_child_cost_max = 8ms;
+
 /// Work that ends in one proof.
 struct WorkSize {
   /// 0 for a merge.
@@ -54,6 +59,11 @@ class CostModel {
   /// costs less than a second wave.
   uint32_t get_job_proof_count_max() const;
   Duration get_merged_child_cost() const { return merged_child_cost_; }
+  /// Returns true if one prover can merge the proofs of a block as they arrive. A cheaper merge takes less time than
+  /// the further messages, and slower ones need the provers of all producers.
+  bool has_short_merges() const {
+    return merged_child_cost_ >= early_child_cost_min && merged_child_cost_ <= short_child_cost_max;
+  }
 
   /// Returns the nearest size up to get_segment_size() that is worth its merges.
   uint32_t clamp_segment_size(uint64_t size) const;

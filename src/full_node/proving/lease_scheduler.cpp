@@ -38,10 +38,15 @@ void LeaseScheduler::update(Height proven_height) {
   for (Height height = proven_height + 1; context_.is_provable(height); ++height) {
     const Block& block = context_.get_block(height);
     LeaseGrant grant{.view = view_, .block = block.get_key()};
+    const bool is_new = table_.get_records(grant.block).empty() && !context_.proofs.has_proofs(block);
     const bool is_leased = context_.is_within_rewind_limit(height, proven_height) &&
                            schedule_block(block, height == proven_height + 1, grant.leases);
     if (!grant.leases.empty()) {
       grant_times_.try_emplace(height, context_.holder.get_time());
+      const bool needs_collection = is_new && is_leased && !has_backlog_ && is_one_wave(grant.leases);
+      const auto collection =
+          needs_collection ? merger_.start_collection(grant.block) : merger_.find_collection(grant.block);
+      for (Lease& lease : grant.leases) lease.collection = collection;
       // For an older block, a probed producer would have to move its state tree back.
       if (!table_.has_leases_above(height)) add_probes(grant.block, grant.leases);
       grant.leased_height = is_leased ? height : height - 1;
@@ -56,27 +61,36 @@ void LeaseScheduler::update(Height proven_height) {
   has_backlog_ = false;
 }
 
+bool LeaseScheduler::is_one_wave(const std::vector<Lease>& leases) const {
+  const uint32_t first_index = leases.front().get_owner_index();
+  const CostModel& costs = context_.costs;
+  return std::ranges::any_of(leases, [&](const Lease& lease) { return lease.get_owner_index() != first_index; }) &&
+         table_.get_lessees().estimate_queue_time(first_index) <= 2 * costs.estimate_segment(costs.get_segment_size());
+}
+
 bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vector<Lease>& leases) {
   const BlockKey key = block.get_key();
+  const std::vector<ProofPool::Piece> proven = context_.proofs.select_pieces(block);
   std::vector<const Proof*> pieces;
   size_t missing_count = 0;
   for (uint32_t index = 0; index < get_full_range(block).end;) {
-    if (const auto piece = context_.proofs.find_piece(block, index)) {
-      pieces.push_back(piece->proof);
-      index = piece->range.end;
+    uint32_t gap_end = pieces.size() < proven.size() ? proven[pieces.size()].range.begin : get_full_range(block).end;
+    if (gap_end == index) {
+      index = proven[pieces.size()].range.end;
+      pieces.push_back(proven[pieces.size()].proof);
       continue;
     }
     ++missing_count;
-    uint32_t gap_end = context_.proofs.find_next_begin(block, index);
-    std::optional<ProofRange> leased_range;
+    bool is_leased = false;
     for (const auto& record : table_.get_records(key)) {
       const ProofRange& range = record.lease.range;
-      if (range.begin == index && range.end <= get_full_range(block).end) leased_range = range;
-      if (range.begin > index) gap_end = std::min(gap_end, range.begin);
+      if (range.end <= index || range.end > get_full_range(block).end) continue;
+      is_leased |= range.begin <= index;
+      gap_end = std::min(gap_end, range.begin <= index ? range.end : range.begin);
     }
-    if (leased_range) {
-      repeat_overdue_lease(block, *leased_range, is_oldest, leases);
-      index = leased_range->end;
+    if (is_leased) {
+      repeat_overdue_lease(block, {index, gap_end}, is_oldest, leases);
+      index = gap_end;
       continue;
     }
     const auto candidate = find_candidate_with_capacity(key.height, is_oldest);
@@ -104,7 +118,7 @@ bool LeaseScheduler::is_waiting_cheaper(const BlockKey& block, const ProofRange&
   const auto wait =
       std::min<std::chrono::nanoseconds>(rewind_cost * static_cast<int64_t>(rewound_count), rewind_wait_max);
   return std::ranges::any_of(table_.get_records(block), [&](const LeaseTable::Record& record) {
-    return record.lease.range == range && context_.holder.peers.is_responsive(record.lease.producer_index) &&
+    return record.lease.range.contains(range) && context_.holder.peers.is_responsive(record.lease.producer_index) &&
            context_.holder.get_time() - record.grant_time < wait;
   });
 }
@@ -137,14 +151,15 @@ void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& 
   const BlockKey key = block.get_key();
   const auto should_repeat = [&](std::optional<uint32_t> target_index) {
     return std::ranges::all_of(table_.get_records(key), [&](const LeaseTable::Record& record) {
-      return record.lease.range != range || table_.get_lessees().should_repeat(record.assignment, target_index) ||
+      return !record.lease.range.contains(range) ||
+             table_.get_lessees().should_repeat(record.assignment, target_index) ||
              (is_oldest && is_lessee_lagging(key.height, record));
     });
   };
   if (!should_repeat(std::nullopt) || is_waiting_cheaper(key, range)) return;
   std::vector<uint32_t> lessees;
   for (const auto& record : table_.get_records(key)) {
-    if (record.lease.range == range) lessees.push_back(record.lease.producer_index);
+    if (record.lease.range.contains(range)) lessees.push_back(record.lease.producer_index);
   }
   // The number of lessees doubles, so that a few rounds reach a producer that works. Only the oldest block holds up
   // finality, so only its repeats may exceed a producer's capacity.

@@ -33,6 +33,9 @@ class LeaseScheduler {
   };
 
   void publish_grant(const LeaseGrant& grant) const;
+  /// Returns true if the provers of several producers will run `leases` at once, without a long queue. Otherwise the
+  /// CPU time of a collection's further merges costs more than their latency.
+  bool is_one_wave(const std::vector<Lease>& leases) const;
   /// Returns true if every range of the block is now leased or proven.
   bool schedule_block(const Block& block, bool is_oldest, std::vector<Lease>& leases);
   /// Returns true if a responsive lessee has had `range` for less time than a repeat's rewind would take.

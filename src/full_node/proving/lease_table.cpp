@@ -22,7 +22,8 @@ void LeaseTable::add_lease(const BlockKey& block, const Lease& lease) {
   std::vector<Record>& records = records_[block];
   const TimePoint now = context_.holder.get_time();
   // The lessee of a repeat first moves its state tree back, which takes no longer than moving it forward did.
-  const auto first = std::ranges::find(records, lease.range, [](const Record& record) { return record.lease.range; });
+  const auto first =
+      std::ranges::find_if(records, [&](const Record& record) { return record.lease.range.contains(lease.range); });
   const Duration grace_period = first == records.end() ? Duration() : now - first->grant_time;
   records.push_back({lease, now, lessees_.add_assignment(index, estimate, grace_period, find_borrower(lease))});
   leased_counts_[index] += lease.get_weight();

@@ -13,7 +13,8 @@ void LeaseWorker::add_lease(const BlockKey& block, const Lease& lease) {
   if (tasks_.size() >= task_count_max) return;
   tasks_.try_emplace({block, lease.range}, Task{.segment_size = context_.costs.clamp_segment_size(lease.segment_size),
                                                 .owner_index = lease.get_owner_index(),
-                                                .grant_time = context_.holder.get_time()});
+                                                .grant_time = context_.holder.get_time(),
+                                                .collection = lease.collection});
   if (lease.is_probe) probe_key_ = {block, lease.range};
 }
 
@@ -70,10 +71,15 @@ void LeaseWorker::start_task(const TaskKey& key, Task& task) {
   const uint32_t segment_count = std::min(
       key.range.get_size(),
       context_.costs.count_segments(context_.get_range_weight(key.block.height, key.range), task.segment_size));
-  prove_range(key, task.id, key.range, context_.provers.plan_jobs(segment_count, task.segment_size, task.owner_index),
-              [this, key, id = task.id](Result<Proof> proof) {
-                if (is_running(key, id)) finish_task(key, std::move(proof));
-              });
+  const std::vector<JobPlan> jobs = context_.provers.plan_jobs(segment_count, task.segment_size, task.owner_index);
+  if (task.collection && jobs.size() <= context_.costs.get_merge_arity()) {
+    task.on_partial = [this, key, id = task.id](Proof proof) {
+      if (is_running(key, id)) publish_proof(std::move(proof), tasks_.at(key).collection);
+    };
+  }
+  prove_range(key, task.id, key.range, jobs, [this, key, id = task.id](Result<Proof> proof) {
+    if (is_running(key, id)) finish_task(key, std::move(proof));
+  });
 }
 
 bool LeaseWorker::is_running(const TaskKey& key, TaskId id) const {
@@ -97,7 +103,8 @@ void LeaseWorker::prove_range(const TaskKey& key, TaskId id, const ProofRange& r
     parts.emplace_back(ProofRange{begin, begin + size}, job);
     begin += size;
   }
-  const std::vector<ProofCallback> callbacks = context_.provers.merge_results(id, parts.size(), std::move(on_done));
+  const std::vector<ProofCallback> callbacks =
+      context_.provers.merge_results(id, parts.size(), std::move(on_done), tasks_.at(key).on_partial);
   for (size_t index = 0; index < parts.size(); ++index)
     start_job(key, id, parts[index].first, parts[index].second, callbacks[index]);
 }
@@ -122,22 +129,30 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
           }
           on_done(std::move(proof));
         },
-        plan.prover_index);
+        plan.prover_index, tasks_.at(key).on_partial);
   });
 }
 
 void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
   context_.record_step("lease", tasks_.at(key).grant_time);
   record_trace_event("lease_proven", key.block.height);
-  const ProverReport report = context_.provers.compute_report(tasks_.at(key).owner_index);
+  ProverReport report = context_.provers.compute_report(tasks_.at(key).owner_index);
+  report.lease_begin = key.range.begin;
+  const std::optional<CollectionId> collection = tasks_.at(key).collection;
   tasks_.erase(key);
   context_.holder.request_update();
   if (proof) {
     on_proven_(key.block.height, key.range.begin, report);
-    return context_.proofs.publish_proof(std::move(*proof), report);
+    return publish_proof(std::move(*proof), collection, report);
   }
   context_.holder.runtime.logger.error("transactions {} to {} of block {} are unprovable: {}", key.range.begin,
                                        key.range.end - 1, key.block.height, proof.error().message);
+}
+
+void LeaseWorker::publish_proof(Proof proof, const std::optional<CollectionId>& collection,
+                                const ProverReport& report) {
+  if (collection) context_.provers.send_part(*collection, proof);
+  context_.proofs.publish_proof(std::move(proof), report);
 }
 
 std::optional<Height> LeaseWorker::find_first_waiting_height() const {

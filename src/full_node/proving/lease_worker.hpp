@@ -46,6 +46,9 @@ class LeaseWorker {
     TaskId id = 0;
     TimePoint grant_time;
     TimePoint start_time;
+    std::optional<CollectionId> collection;
+    /// Set if the proofs of the jobs are published without a merge.
+    PartialProofCallback on_partial;
   };
 
   bool is_on_other_fork(const BlockKey& block) const;
@@ -61,6 +64,7 @@ class LeaseWorker {
   void start_job(const TaskKey& key, TaskId id, const ProofRange& range, const JobPlan& plan,
                  const ProofCallback& on_done);
   void finish_task(const TaskKey& key, Result<Proof> proof);
+  void publish_proof(Proof proof, const std::optional<CollectionId>& collection, const ProverReport& report = {});
 
   const ProvingContext& context_;
   InvalidSignatureHandler on_invalid_signature_;

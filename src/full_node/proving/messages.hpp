@@ -14,10 +14,18 @@ struct ProofRange {
   uint32_t end = 0;
 
   uint32_t get_size() const { return end - begin; }
+  bool contains(const ProofRange& other) const { return begin <= other.begin && other.end <= end; }
   auto operator<=>(const ProofRange&) const = default;
 };
 
-/// Asks one producer to prove a range and to send the proof to all producers.
+/// The job of a CollectionRequest.
+struct CollectionId {
+  uint32_t producer_index = 0;
+  uint32_t prover_index = 0;
+  uint64_t job_id = 0;
+};
+
+/// Asks one producer to prove a range and to send the proof, or adjacent proofs of its parts, to all producers.
 struct Lease {
   ProofRange range;
   uint32_t producer_index = 0;
@@ -29,6 +37,8 @@ struct Lease {
   uint16_t extra_weight = 0;
   /// Another producer of the lessee's failure domain, whose provers the lessee should use instead of its own.
   std::optional<uint32_t> lender_index;
+  /// It gets the proofs too.
+  std::optional<CollectionId> collection;
 
   /// Returns the producer that owns the provers.
   uint32_t get_owner_index() const { return lender_index.value_or(producer_index); }
@@ -50,12 +60,14 @@ struct ProverReport {
   uint16_t pace_percent = 0;
   /// The mean of their JobResult::queue_ms.
   uint32_t queue_ms = 0;
+  /// The first transaction of the lease.
+  uint32_t lease_begin = 0;
 };
 
 /// A proof that the sender made, or checked against its own chain.
 struct ProofAnnouncement {
   Proof proof;
-  /// Only if this is the result of a lease of the sender.
+  /// Only if this is the last proof of a lease of the sender.
   ProverReport report;
 };
 

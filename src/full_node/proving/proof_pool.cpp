@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "proof/piece_selection.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -22,6 +24,13 @@ ProofRange get_range(const Statement& statement, const Block& block) {
 bool contradicts(const Checkpoint& claimed, const Checkpoint& actual) {
   return claimed.sealed_block.height == actual.sealed_block.height &&
          claimed.transaction_index == actual.transaction_index && claimed != actual;
+}
+
+/// `pieces` are disjoint and within `range`.
+bool is_covered(const ProofRange& range, std::span<const ProofPool::Piece> pieces) {
+  uint32_t size = 0;
+  for (const ProofPool::Piece& piece : pieces) size += piece.range.get_size();
+  return !pieces.empty() && size == range.get_size();
 }
 
 }  // namespace
@@ -91,24 +100,26 @@ void ProofPool::add_proof(uint32_t source_index, Proof proof) {
 void ProofPool::resend_to(uint32_t peer_index) const {
   for (const auto& [key, entries] : entries_) {
     for (const Entry& entry : entries) {
-      if (fits_chain(entry)) send_proof(peer_index, entry);
+      if (fits_chain(entry)) send_proof(peer_index, entry.proof);
     }
   }
 }
 
 bool ProofPool::resend_range(uint32_t peer_index, const Block& block, const ProofRange& range) const {
-  for (const Entry& entry : get_entries(block)) {
-    if (!entry.is_confirmed && get_range(entry.proof.statement, block) != range) continue;
-    if (entry.source_index == peer_index) return true;
-    if (!fits_chain(entry)) continue;
-    send_proof(peer_index, entry);
-    return true;
+  const std::span<const Entry> entries = get_entries(block);
+  const bool is_confirmed = !entries.empty() && entries.front().is_confirmed;
+  const std::vector<Piece> pieces =
+      is_confirmed ? std::vector{Piece{range, &entries.front().proof, entries.front().source_index}}
+                   : select_pieces(block, range, {context_.self_index, peer_index});
+  if (!is_covered(range, pieces)) return false;
+  for (const Piece& piece : pieces) {
+    if (piece.source_index != peer_index) send_proof(peer_index, *piece.proof);
   }
-  return false;
+  return true;
 }
 
-void ProofPool::send_proof(uint32_t peer_index, const Entry& entry) const {
-  context_.peers.send(peer_index, Channel::proving, encode_shared<ProvingMessage>(ProofAnnouncement{entry.proof}));
+void ProofPool::send_proof(uint32_t peer_index, const Proof& proof) const {
+  context_.peers.send(peer_index, Channel::proving, encode_shared<ProvingMessage>(ProofAnnouncement{proof}));
 }
 
 void ProofPool::prune_through(Height height) {
@@ -134,34 +145,25 @@ std::span<const ProofPool::Entry> ProofPool::get_entries(const Block& block) con
   return found == entries_.end() ? std::span<const Entry>() : found->second;
 }
 
-std::optional<ProofPool::Piece> ProofPool::find_piece(const Block& block, uint32_t begin) const {
-  std::optional<Piece> longest;
+std::vector<ProofPool::Piece> ProofPool::select_pieces(const Block& block, const ProofRange& range,
+                                                       std::initializer_list<uint32_t> source_indexes) const {
+  std::vector<Piece> pieces;
   for (const Entry& entry : get_entries(block)) {
-    const ProofRange range = get_range(entry.proof.statement, block);
-    if (range.begin == begin && (!longest || range.end > longest->range.end)) longest = {range, &entry.proof};
+    const ProofRange covered = get_range(entry.proof.statement, block);
+    if (covered.begin < covered.end && range.contains(covered) &&
+        (source_indexes.size() == 0 || std::ranges::count(source_indexes, entry.source_index) != 0))
+      pieces.push_back({covered, &entry.proof, entry.source_index});
   }
-  return longest;
-}
-
-uint32_t ProofPool::find_next_begin(const Block& block, uint32_t index) const {
-  uint32_t next_begin = get_full_range(block).end;
-  for (const Entry& entry : get_entries(block)) {
-    const uint32_t begin = entry.proof.statement.begin.transaction_index;
-    if (begin > index) next_begin = std::min(next_begin, begin);
-  }
-  return next_begin;
+  return select_disjoint_pieces(pieces);
 }
 
 bool ProofPool::is_range_proven(const Block& block, const ProofRange& range) const {
-  return std::ranges::any_of(get_entries(block), [&](const Entry& entry) {
-    return entry.is_confirmed || get_range(entry.proof.statement, block) == range;
-  });
+  return std::ranges::any_of(get_entries(block), &Entry::is_confirmed) ||
+         is_covered(range, select_pieces(block, range));
 }
 
 bool ProofPool::has_proof_from(uint32_t source_index, const Block& block, const ProofRange& range) const {
-  return std::ranges::any_of(get_entries(block), [&](const Entry& entry) {
-    return entry.source_index == source_index && get_range(entry.proof.statement, block) == range;
-  });
+  return is_covered(range, select_pieces(block, range, {source_index}));
 }
 
 void ProofPool::remove_contradicting_proofs(const BlockKey& block, const Checkpoint& checkpoint) {

@@ -30,7 +30,7 @@ class ProofPool {
   Status handle_announcement(uint32_t sender_index, Proof proof);
   /// Sends every proof that is known to fit this producer's chain.
   void resend_to(uint32_t peer_index) const;
-  /// Sends one that covers `range`, unless it came from that peer. Returns false if there is none.
+  /// Sends proofs that cover `range`, apart from those that came from that peer. Returns false if there are none.
   bool resend_range(uint32_t peer_index, const Block& block, const ProofRange& range) const;
   /// Drops the proofs of the blocks up to `height`, and accepts no more of them.
   void prune_through(Height height);
@@ -41,13 +41,14 @@ class ProofPool {
   struct Piece {
     ProofRange range;
     const Proof* proof = nullptr;
+    uint32_t source_index = 0;
   };
-  /// Returns the proof that begins at transaction `begin` and reaches farthest. It is valid until the pool changes.
-  std::optional<Piece> find_piece(const Block& block, uint32_t begin) const;
-  /// Returns the lowest index above `index` at which a proof begins, or else the end of the block.
-  uint32_t find_next_begin(const Block& block, uint32_t index) const;
+  /// Returns select_disjoint_pieces() of the proofs of `block`. They are valid until the pool changes.
+  std::vector<Piece> select_pieces(const Block& block) const { return select_pieces(block, get_full_range(block)); }
+  bool has_proofs(const Block& block) const { return !get_entries(block).empty(); }
+  /// Returns true if the block's proof is confirmed, or if adjacent proofs cover exactly `range`.
   bool is_range_proven(const Block& block, const ProofRange& range) const;
-  /// Returns true if the producer `source_index` was the first to deliver a proof of exactly `range`.
+  /// Returns true if the producer `source_index` was the first to deliver all proofs that cover exactly `range`.
   bool has_proof_from(uint32_t source_index, const Block& block, const ProofRange& range) const;
 
   /// Drops the proofs of `block` that begin or end at the position of the true `checkpoint` but disagree with it.
@@ -74,7 +75,10 @@ class ProofPool {
   bool is_needed(const Statement& statement) const;
   /// A receiver bans the sender of a proof that does not fit the chain.
   bool fits_chain(const Entry& entry) const { return entry.is_confirmed || entry.source_index == context_.self_index; }
-  void send_proof(uint32_t peer_index, const Entry& entry) const;
+  /// Considers only the proofs within `range`, and only those of `source_indexes` unless that is empty.
+  std::vector<Piece> select_pieces(const Block& block, const ProofRange& range,
+                                   std::initializer_list<uint32_t> source_indexes = {}) const;
+  void send_proof(uint32_t peer_index, const Proof& proof) const;
   void add_proof(uint32_t source_index, Proof proof);
   std::span<const Entry> get_entries(const Block& block) const;
   void ban_source(uint32_t producer_index, std::string_view reason);

@@ -13,9 +13,14 @@ namespace {
 constexpr uint32_t prover_thread_count_max = 4096;
 /// What a transaction adds to the witness of a large job, in a large state.
 constexpr size_t witness_size_per_transaction = 1024;
-constexpr Duration short_child_cost_max = 8ms;
 /// Smaller differences between two paces are noise.
 constexpr int64_t pace_noise_percent = 5;
+/// A collector that no grant has named for this long gets segments again.
+constexpr Duration collector_timeout = 200ms;
+/// If the fastest prover is slower, most jobs have partial results, and one prover cannot merge them all.
+constexpr uint16_t collector_pace_percent_max = 150;
+/// The proofs of each prover take about 1.5% of the collector's time. From this many on, its segments would end last.
+constexpr int64_t dedicated_collector_prover_count_min = 24;
 
 }  // namespace
 
@@ -29,6 +34,7 @@ ProverPool::ProverPool(const HolderContext& context, CostModel& costs)
 
 void ProverPool::start_epoch() {
   while (!jobs_.empty()) remove_job(jobs_.begin());
+  while (!collections_.empty()) cancel_task(collections_.begin()->second.task);
   verifier_.start_epoch(context_.chain);
   provers_.resize(context_.chain->membership.provers.size());
   tracker_.set_worker_count(provers_.size());
@@ -92,7 +98,7 @@ std::optional<std::vector<JobPlan>> ProverPool::balance_jobs(std::vector<JobPlan
 }
 
 void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done,
-                            std::optional<uint32_t> planned_index) {
+                            std::optional<uint32_t> planned_index, PartialProofCallback on_partial) {
   if (get_extent(input).front().first < context_.chain->base_header.height) return;
   const auto* witness = std::get_if<SegmentWitness>(&input);
   const WorkSize size = witness != nullptr
@@ -100,10 +106,10 @@ void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count,
                             : WorkSize{0, static_cast<uint32_t>(std::get<MergeInput>(input).children.size())};
   const bool is_witness = witness != nullptr;
   const size_t size_max = is_witness && witness->transactions.size() > 1 ? job_input_size_max : message_size_max;
-  const Extent extent = get_extent(input);
+  const ProofExtent extent = get_extent(input);
   const uint64_t job_id = ++job_count_;
-  SharedBytes request =
-      encode_shared<ProverRequest>(JobRequest{job_id, std::move(input), segment_count, costs_.get_merge_arity()});
+  SharedBytes request = encode_shared<ProverRequest>(
+      JobRequest{job_id, std::move(input), segment_count, costs_.get_merge_arity(), on_partial != nullptr});
   if (request->size() > size_max)
     return on_done(make_error("job_too_large", "the job has {} bytes, expected at most {}", request->size(), size_max));
   Job& job = jobs_[job_id];
@@ -113,6 +119,7 @@ void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count,
          .size = size,
          .extent = extent,
          .on_done = std::move(on_done),
+         .on_partial = std::move(on_partial),
          .planned_index = planned_index};
   const bool has_backlog = std::ranges::all_of(
       list_preferred_provers(), [&](uint32_t index) { return tracker_.estimate_queue_time(index) > 0s; });
@@ -125,11 +132,11 @@ void ProverPool::send_probes(const Job& job, bool has_backlog) {
   for (uint32_t index = 0; index < provers_.size(); ++index) {
     if (!can_take_job(index, job) || !tracker_.is_probe_due(index, has_backlog)) continue;
     Prover& prover = provers_[index];
-    if (!is_owned(index) && !tracker_.is_late(index)) continue;
+    if ((!is_owned(index) || is_dedicated_collector(index)) && !tracker_.is_late(index)) continue;
     if (prover.probe_job_id != 0) send_cancellation(index, prover.probe_job_id);
     context_.runtime.transport.send(make_prover_id(index), Channel::proving, job.request);
     prover.probe_job_id = job.id;
-    prover.probe_extent = job.extent;
+    prover.probe_answer = job.create_answer();
     tracker_.start_probe(index, job.id, costs_.estimate_work(job.size, prover.thread_count));
   }
 }
@@ -146,13 +153,16 @@ void ProverPool::merge_proofs(TaskId task, std::vector<Proof> proofs, ProofCallb
   merge_proofs(task, {middle, proofs.end()}, callbacks[1]);
 }
 
-std::vector<ProofCallback> ProverPool::merge_results(TaskId task, size_t part_count, ProofCallback on_done) {
+std::vector<ProofCallback> ProverPool::merge_results(TaskId task, size_t part_count, ProofCallback on_done,
+                                                     PartialProofCallback on_partial) {
   struct Merge {
     std::vector<Proof> parts;
     size_t pending_count = 0;
     ProofCallback on_done;
+    PartialProofCallback on_partial;
   };
-  const auto merge = std::make_shared<Merge>(Merge{std::vector<Proof>(part_count), part_count, std::move(on_done)});
+  const auto merge = std::make_shared<Merge>(
+      Merge{std::vector<Proof>(part_count), part_count, std::move(on_done), std::move(on_partial)});
   std::vector<ProofCallback> callbacks;
   callbacks.reserve(part_count);
   for (size_t index = 0; index < part_count; ++index) {
@@ -161,14 +171,74 @@ std::vector<ProofCallback> ProverPool::merge_results(TaskId task, size_t part_co
         cancel_task(task);
         return merge->on_done(std::move(part));
       }
+      const bool is_last = --merge->pending_count == 0;
+      if (merge->on_partial) return is_last ? merge->on_done(std::move(part)) : merge->on_partial(std::move(*part));
       merge->parts[index] = std::move(*part);
-      if (--merge->pending_count == 0) merge_proofs(task, std::move(merge->parts), std::move(merge->on_done));
+      if (is_last) merge_proofs(task, std::move(merge->parts), std::move(merge->on_done));
     });
   }
   return callbacks;
 }
 
+// The share of the collector follows its load with a delay, so only a clearly faster prover replaces it.
+void ProverPool::update_collector() {
+  const Membership& membership = context_.chain->membership;
+  const auto compute_rank = [&](uint32_t index) {
+    return provers_[index].merge_pace_percent - (index == collector_index_ ? pace_noise_percent : 0);
+  };
+  std::optional<uint32_t> best;
+  for (uint32_t index = 0; index < provers_.size(); ++index) {
+    if (is_connected(index) && !tracker_.is_late(index) &&
+        membership.producers[membership.provers[index].home_producer].failure_domain ==
+            membership.producers[context_.self_index].failure_domain &&
+        (!best || compute_rank(index) < compute_rank(*best)))
+      best = index;
+  }
+  collector_index_ = best;
+}
+
+std::optional<CollectionId> ProverPool::start_collection(TaskId task, Height height, ProofCallback on_done) {
+  update_collector();
+  const uint64_t job_id = ++job_count_;
+  if (!collector_index_ || provers_[*collector_index_].merge_pace_percent > collector_pace_percent_max ||
+      !context_.runtime.transport.send(
+          make_prover_id(*collector_index_), Channel::proving,
+          encode_shared<ProverRequest>(CollectionRequest{job_id, height, costs_.get_merge_arity()})))
+    return std::nullopt;
+  const ProofExtent extent{{{height - 1, 0}, {height, 0}}};
+  collections_[job_id] = {task, *collector_index_, {std::make_shared<ResultCoverage>(extent)}, std::move(on_done)};
+  return CollectionId{context_.self_index, *collector_index_, job_id};
+}
+
+bool ProverPool::is_dedicated_collector(uint32_t prover_index) const {
+  if (!announced_collector_ || announced_collector_->first != prover_index ||
+      context_.get_time() - announced_collector_->second >= collector_timeout)
+    return false;
+  // A producer without provers for segments would count as cut off.
+  const auto is_sibling = [&](const Prover& prover) {
+    return prover.thread_count > 0 && prover.owner_index == provers_[prover_index].owner_index;
+  };
+  return std::ranges::count_if(provers_, &Prover::thread_count) >= dedicated_collector_prover_count_min &&
+         std::ranges::count_if(provers_, is_sibling) > 1;
+}
+
+void ProverPool::send_part(const CollectionId& collection, const Proof& proof) const {
+  if (collection.prover_index >= provers_.size()) return;
+  context_.runtime.transport.send(
+      make_prover_id(collection.prover_index), Channel::proving,
+      encode_shared<ProverRequest>(CollectionPart{collection.producer_index, collection.job_id, proof}));
+}
+
+void ProverPool::finish_collection(uint64_t job_id, Result<Proof> result) {
+  const auto entry = collections_.extract(job_id);
+  entry.mapped().on_done(std::move(result));
+}
+
 void ProverPool::cancel_task(TaskId task) {
+  std::erase_if(collections_, [&](const auto& entry) {
+    if (entry.second.task == task) send_cancellation(entry.second.prover_index, entry.first);
+    return entry.second.task == task;
+  });
   for (auto job = jobs_.begin(); job != jobs_.end();) job = job->second.task == task ? remove_job(job) : std::next(job);
 }
 
@@ -219,8 +289,8 @@ std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
     const int distance = get_distance(index);
     const Duration delay = is_short_merge && distance == 0 ? estimate_merge_delay(index, duration)
                                                            : tracker_.estimate_start_delay(index, duration);
-    return std::tuple(tracker_.is_late(index), is_suspected, distance, index != job.planned_index,
-                      (duration * tracker_.get_pace(index)) + delay);
+    return std::tuple(tracker_.is_late(index), is_suspected, !is_merge && is_dedicated_collector(index), distance,
+                      index != job.planned_index, (duration * tracker_.get_pace(index)) + delay);
   };
   std::optional<uint32_t> best;
   for (uint32_t step = 0; step < provers_.size(); ++step) {
@@ -265,9 +335,11 @@ void ProverPool::add_dispatch(Job& job, uint32_t prover_index) {
   job.dispatches.push_back({prover_index,
                             tracker_.add_assignment(prover_index, costs_.estimate_work(job.size, prover.thread_count),
                                                     context_.get_time() - job.first_dispatch_time),
-                            context_.get_time()});
+                            context_.get_time(), job.create_answer()});
   // A prover answers each job id once.
-  if (prover.probe_job_id == job.id) prover.probe_job_id = 0;
+  if (prover.probe_job_id != job.id) return;
+  prover.probe_job_id = 0;
+  job.dispatches.back().answer = prover.probe_answer;
 }
 
 void ProverPool::remove_dispatch(Job& job, uint32_t prover_index) {
@@ -357,37 +429,41 @@ Status ProverPool::handle_message(uint32_t prover_index, ByteSpan message) {
   return {};
 }
 
-ProverPool::Extent ProverPool::get_extent(const Checkpoint& begin, const Checkpoint& end) {
-  return {{{begin.sealed_block.height, begin.transaction_index}, {end.sealed_block.height, end.transaction_index}}};
+ProverPool::Answer ProverPool::Job::create_answer() const {
+  return {std::make_shared<ResultCoverage>(extent), on_partial ? job_segment_count_max - 1 : 0};
 }
 
-ProverPool::Extent ProverPool::get_extent(const JobInput& input) {
-  if (const auto* merge = std::get_if<MergeInput>(&input)) {
-    return get_extent(merge->children.front().statement.begin, merge->children.back().statement.end);
-  }
-  const auto& witness = std::get<SegmentWitness>(input);
-  const Height parent_height = witness.parent_header.height;
-  const uint32_t begin = witness.data_frontier.leaf_count;
-  const uint32_t end = begin + static_cast<uint32_t>(witness.transactions.size());
-  const bool is_sealing = end == witness.descriptor.transaction_count;
-  return {{{parent_height, begin}, {is_sealing ? parent_height + 1 : parent_height, is_sealing ? 0 : end}}};
+bool ProverPool::Answer::count_result(JobResult& result) {
+  result.is_partial &= partial_count_max > 0 && std::holds_alternative<Proof>(result.result);
+  partial_count_max -= result.is_partial;
+  return !result.is_partial;
 }
 
 void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
   auto* error = std::get_if<Error>(&result.result);
   // The slower of the link and the threads limits what a prover takes.
-  if (error == nullptr)
+  if (error == nullptr && !result.is_partial) {
     tracker_.set_pace(prover_index, std::max(result.pace_percent, provers_[prover_index].link_pace.get_percent()));
+    provers_[prover_index].merge_pace_percent = result.merge_pace_percent;
+  }
   if (Prover& prover = provers_[prover_index]; prover.probe_job_id != 0 && prover.probe_job_id == result.job_id) {
-    prover.probe_job_id = 0;
-    if (error == nullptr) verify_result(prover_index, std::move(result), prover.probe_extent);
+    if (prover.probe_answer.count_result(result)) prover.probe_job_id = 0;
+    if (error == nullptr) verify_result(prover_index, std::move(result), prover.probe_answer);
     return;
+  }
+  if (const auto found = collections_.find(result.job_id); found != collections_.end()) {
+    Collection& collection = found->second;
+    if (collection.prover_index != prover_index || std::exchange(collection.is_verifying, true)) return;
+    if (error != nullptr) return finish_collection(result.job_id, tl::unexpected(std::move(*error)));
+    collection.answer.count_result(result);
+    return verify_result(prover_index, std::move(result), collection.answer);
   }
   const auto job = jobs_.find(result.job_id);
   if (job == jobs_.end()) return;
   const auto dispatch = std::ranges::find(job->second.dispatches, prover_index, &Dispatch::prover_index);
   if (dispatch == job->second.dispatches.end() || dispatch->is_verifying) return;
   if (error != nullptr) return handle_rejection(job, prover_index, std::move(*error));
+  if (!dispatch->answer.count_result(result)) return verify_result(prover_index, std::move(result), dispatch->answer);
   dispatch->is_verifying = true;
   if (job->second.size.transaction_count > 0) {
     measure_link(job->second, *dispatch, result.duration_ms * 1ms);
@@ -395,7 +471,7 @@ void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
     latest_queue_time_ = result.queue_ms * 1ms;
     tracker_.correct_queue_time(dispatch->assignment, latest_queue_time_);
   }
-  verify_result(prover_index, std::move(result), job->second.extent);
+  verify_result(prover_index, std::move(result), dispatch->answer);
 }
 
 void ProverPool::measure_link(const Job& job, const Dispatch& dispatch, Duration prover_duration) {
@@ -423,24 +499,29 @@ void ProverPool::handle_rejection(JobIterator job, uint32_t prover_index, Error 
   dispatch_job(job->second);
 }
 
-void ProverPool::verify_result(uint32_t prover_index, JobResult result, const Extent& extent) {
+void ProverPool::verify_result(uint32_t prover_index, JobResult result, const Answer& answer) {
   run_job(
       verify_queue_,
-      [this, extent, proof = std::get<Proof>(std::move(result.result))]() mutable -> Result<Proof> {
-        if (get_extent(proof.statement.begin, proof.statement.end) != extent) {
-          return make_error("proof_range_mismatch", "the proof covers another range than its job");
-        }
-        return verifier_.verify(proof).map([&] { return std::move(proof); });
+      [this, coverage = answer.coverage, is_partial = result.is_partial,
+       proof = std::get<Proof>(std::move(result.result))]() mutable -> Result<Proof> {
+        PROOFLEDGER_RETURN_IF_ERROR(verifier_.verify(proof));
+        return coverage->add_result(proof.statement, is_partial).map([&] { return std::move(proof); });
       },
-      std::bind_front(&ProverPool::handle_verified_result, this, prover_index, result.job_id));
+      std::bind_front(&ProverPool::handle_verified_result, this, prover_index, result.job_id, result.is_partial));
 }
 
-void ProverPool::handle_verified_result(uint32_t prover_index, uint64_t job_id, Result<Proof> proof) {
+void ProverPool::handle_verified_result(uint32_t prover_index, uint64_t job_id, bool is_partial, Result<Proof> proof) {
+  // A lessee's part can be the result, so an invalid one is not the fault of the prover.
+  if (collections_.contains(job_id)) return finish_collection(job_id, std::move(proof));
   const auto job = jobs_.find(job_id);
   if (!proof) {
     context_.runtime.logger.warn("prover-{} returned an invalid proof: {}", prover_index, proof.error().message);
     if (job != jobs_.end()) remove_dispatch(job->second, prover_index);
     return tracker_.mark_late(prover_index);
+  }
+  if (is_partial) {
+    if (job != jobs_.end() && job->second.on_partial) job->second.on_partial(std::move(*proof));
+    return;
   }
   tracker_.finish_probe(prover_index, job_id);
   if (job == jobs_.end()) return;
@@ -475,7 +556,9 @@ std::vector<uint32_t> ProverPool::list_owned_provers() const {
 
 std::vector<uint32_t> ProverPool::list_preferred_provers() const {
   std::vector<uint32_t> indexes = list_owned_provers();
-  const auto is_straggler = [&](uint32_t index) { return tracker_.is_straggler(index); };
+  const auto is_straggler = [&](uint32_t index) {
+    return tracker_.is_straggler(index) || is_dedicated_collector(index);
+  };
   if (!std::ranges::all_of(indexes, is_straggler)) std::erase_if(indexes, is_straggler);
   return indexes;
 }
@@ -483,7 +566,8 @@ std::vector<uint32_t> ProverPool::list_preferred_provers() const {
 std::vector<uint32_t> ProverPool::list_leased_provers(uint32_t owner_index) const {
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < provers_.size(); ++index) {
-    if (provers_[index].owner_index == owner_index && is_connected(index) && !tracker_.is_late(index))
+    if (provers_[index].owner_index == owner_index && is_connected(index) && !tracker_.is_late(index) &&
+        !is_dedicated_collector(index))
       indexes.push_back(index);
   }
   return owner_index == context_.self_index || indexes.empty() ? list_preferred_provers() : indexes;
@@ -493,6 +577,12 @@ uint32_t ProverPool::count_threads(const std::vector<uint32_t>& prover_indexes) 
   uint32_t count = 0;
   for (const uint32_t index : prover_indexes) count += provers_[index].thread_count;
   return count;
+}
+
+uint32_t ProverPool::count_lent_threads() const {
+  std::vector<uint32_t> indexes = list_owned_provers();
+  if (indexes.size() > 1) std::erase_if(indexes, [&](uint32_t index) { return is_dedicated_collector(index); });
+  return count_threads(indexes);
 }
 
 ProverReport ProverPool::compute_report(uint32_t owner_index) const {

@@ -6,6 +6,7 @@
 #include "proof/epoch_verifier.hpp"
 #include "proof/pace_meter.hpp"
 #include "proving/messages.hpp"
+#include "proving/result_coverage.hpp"
 #include "proving/worker_tracker.hpp"
 #include "runtime/step_timer.hpp"
 
@@ -14,6 +15,8 @@ namespace proofledger {
 /// Groups jobs, so that they can be cancelled together.
 using TaskId = uint64_t;
 using ProofCallback = std::function<void(Result<Proof>)>;
+/// If set, work may end in several proofs that together cover it. This receives all but the last, in any order.
+using PartialProofCallback = std::function<void(Proof)>;
 
 /// The largest encoded job of several transactions. A single one may fill a message.
 inline constexpr size_t job_input_size_max = message_size_max / 2;
@@ -47,12 +50,19 @@ class ProverPool {
   /// Calls `on_done` later, unless the task is cancelled first. An error means that the input is invalid.
   /// It calls it at once, with "job_too_large", if the encoded job exceeds job_input_size_max.
   void submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done,
-                  std::optional<uint32_t> planned_index = std::nullopt);
+                  std::optional<uint32_t> planned_index = std::nullopt, PartialProofCallback on_partial = {});
   /// Merges adjacent proofs into one. Calls `on_done` at once if there is only one.
   void merge_proofs(TaskId task, std::vector<Proof> proofs, ProofCallback on_done);
   /// Returns a callback for each of `part_count` adjacent proofs. `on_done` gets their merge, or else the first error,
-  /// which cancels the task.
-  std::vector<ProofCallback> merge_results(TaskId task, size_t part_count, ProofCallback on_done);
+  /// which cancels the task. With `on_partial`, nothing is merged.
+  std::vector<ProofCallback> merge_results(TaskId task, size_t part_count, ProofCallback on_done,
+                                           PartialProofCallback on_partial = {});
+  /// Makes a prover of this failure domain collect the proofs of the block at `height`. Returns nothing if there is
+  /// none. The job has no timeout and is not repeated, because the prover depends on the lessees.
+  std::optional<CollectionId> start_collection(TaskId task, Height height, ProofCallback on_done);
+  /// Gives the leader's collector no segments for a while, unless collecting takes little of its time.
+  void set_collector(uint32_t prover_index) { announced_collector_ = {prover_index, context_.get_time()}; }
+  void send_part(const CollectionId& collection, const Proof& proof) const;
   void cancel_task(TaskId task);
 
   /// Updates the ownership of provers, and repeats late jobs.
@@ -61,6 +71,8 @@ class ProverPool {
   Status handle_message(uint32_t prover_index, ByteSpan message);
 
   uint32_t count_owned_threads() const { return count_threads(list_owned_provers()); }
+  /// Returns the owned threads without those of a dedicated collector.
+  uint32_t count_lent_threads() const;
   /// Returns the owned threads without those of stragglers, unless all owned provers are stragglers.
   uint32_t count_preferred_threads() const { return count_threads(list_preferred_provers()); }
   /// Describes the threads that the producer at `owner_index` offers.
@@ -78,15 +90,23 @@ class ProverPool {
   uint64_t get_repeated_job_count() const { return repeated_job_count_; }
 
  private:
-  /// The positions between which the proof of a job leads: a sealed height and an index in the following block.
-  using Extent = std::array<std::pair<Height, uint32_t>, 2>;
+  /// The results of one prover for one job.
+  struct Answer {
+    /// Only verify_queue_ uses it.
+    std::shared_ptr<ResultCoverage> coverage;
+    /// How many further results may be partial.
+    uint32_t partial_count_max = 0;
+
+    /// Returns true if `result` is the last. Clears its `is_partial` beyond the limit, so that the coverage fails.
+    bool count_result(JobResult& result);
+  };
   struct Prover {
     /// 0 while disconnected.
     uint32_t thread_count = 0;
     std::optional<uint32_t> owner_index;
     /// The job that its unanswered probe is a copy of, or 0.
     uint64_t probe_job_id = 0;
-    Extent probe_extent;
+    Answer probe_answer;
     /// How long witnesses occupy the link, relative to how long they occupy the threads.
     PaceMeter link_pace{/*horizon=*/500ms};
     /// That ratio for the latest witnesses, newest first.
@@ -95,11 +115,13 @@ class ProverPool {
     TimePoint arrival_time;
     /// JobResult::queue_ms of its latest witness.
     uint32_t queue_ms = 0;
+    uint16_t merge_pace_percent = 100;
   };
   struct Dispatch {
     uint32_t prover_index = 0;
     WorkerTracker::AssignmentId assignment;
     TimePoint time;
+    Answer answer;
     /// False while the link's send queue is full.
     bool is_sent = false;
     bool is_verifying = false;
@@ -109,13 +131,23 @@ class ProverPool {
     TaskId task = 0;
     SharedBytes request;
     WorkSize size;
-    Extent extent;
+    ProofExtent extent;
     ProofCallback on_done;
+    PartialProofCallback on_partial;
     TimePoint first_dispatch_time;
     std::vector<Dispatch> dispatches;
     /// The first prover that rejected the job.
     std::optional<uint32_t> rejecting_index;
     std::optional<uint32_t> planned_index;
+
+    Answer create_answer() const;
+  };
+  struct Collection {
+    TaskId task = 0;
+    uint32_t prover_index = 0;
+    Answer answer;
+    ProofCallback on_done;
+    bool is_verifying = false;
   };
   using JobIterator = std::map<uint64_t, Job>::iterator;
 
@@ -124,6 +156,7 @@ class ProverPool {
   std::optional<std::vector<JobPlan>> balance_jobs(std::vector<JobPlan> jobs, Duration segment_duration) const;
   std::optional<uint32_t> find_owner(uint32_t prover_index) const;
   bool is_owned(uint32_t prover_index) const { return provers_[prover_index].owner_index == context_.self_index; }
+  bool is_dedicated_collector(uint32_t prover_index) const;
   void update_ownership();
   void update_costs();
   std::vector<uint32_t> list_owned_provers() const;
@@ -139,17 +172,17 @@ class ProverPool {
   /// Returns the delay by which provers are ranked for a short merge. It may wait on the link for unanswered jobs.
   Duration estimate_merge_delay(uint32_t prover_index, Duration duration) const;
   std::optional<uint32_t> select_prover(const Job& job) const;
+  void update_collector();
   void send_probes(const Job& job, bool has_backlog);
   void send_cancellation(uint32_t prover_index, uint64_t job_id) const;
   void remove_dispatch(Job& job, uint32_t prover_index);
   JobIterator remove_job(JobIterator job);
-  static Extent get_extent(const Checkpoint& begin, const Checkpoint& end);
-  static Extent get_extent(const JobInput& input);
   void handle_result(uint32_t prover_index, JobResult result);
   void measure_link(const Job& job, const Dispatch& dispatch, Duration prover_duration);
   void handle_rejection(JobIterator job, uint32_t prover_index, Error error);
-  void verify_result(uint32_t prover_index, JobResult result, const Extent& extent);
-  void handle_verified_result(uint32_t prover_index, uint64_t job_id, Result<Proof> proof);
+  void verify_result(uint32_t prover_index, JobResult result, const Answer& answer);
+  void handle_verified_result(uint32_t prover_index, uint64_t job_id, bool is_partial, Result<Proof> proof);
+  void finish_collection(uint64_t job_id, Result<Proof> result);
   void finish_job(JobIterator job, Result<Proof> result);
 
   const HolderContext& context_;
@@ -160,6 +193,11 @@ class ProverPool {
   WorkerTracker tracker_;
   StepTimer timer_{context_.runtime.scheduler};
   std::map<uint64_t, Job> jobs_;
+  /// By job id.
+  std::map<uint64_t, Collection> collections_;
+  std::optional<uint32_t> collector_index_;
+  /// The leader's collector, and the time of the last grant that named it.
+  std::optional<std::pair<uint32_t, TimePoint>> announced_collector_;
   Duration latest_queue_time_{};
   uint64_t job_count_ = 0;
   uint64_t task_count_ = 0;

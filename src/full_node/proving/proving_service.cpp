@@ -82,10 +82,11 @@ void ProvingService::handle_rollback() {
 
 void ProvingService::update() {
   proofs_.prune_through(context_.pipeline.get_finalized_height());
+  // It publishes the proofs of collections.
+  merger_.update(proven_height_);
   update_proven_height();
   // The other ends of a lease can wait for the next tick.
   if (std::exchange(seen_proof_count_, proofs_.get_added_count()) != proofs_.get_added_count()) table_.update();
-  merger_.update(proven_height_);
   if (scheduler_) {
     scheduler_->update(proven_height_);
     extensions_.merge_waiting_proofs(proven_height_);
@@ -154,8 +155,8 @@ Status ProvingService::handle_message(NodeId peer, ByteSpan message) {
     return {};
   }
   auto& [proof, report] = std::get<ProofAnnouncement>(*decoded);
-  table_.handle_announcement(peer.index, proof.statement.begin.sealed_block.height + 1,
-                             proof.statement.begin.transaction_index, report);
+  if (report.pace_percent != 0)
+    table_.handle_announcement(peer.index, proof.statement.begin.sealed_block.height + 1, report.lease_begin, report);
   return proofs_.handle_announcement(peer.index, std::move(proof));
 }
 
@@ -187,6 +188,8 @@ Status ProvingService::handle_grant(uint32_t sender_index, const LeaseGrant& gra
 
 void ProvingService::apply_grant(const LeaseGrant& grant) {
   leased_height_ = std::max(leased_height_, std::min(grant.leased_height, grant.block.height));
+  if (!grant.leases.empty() && grant.leases.front().collection)
+    provers_.set_collector(grant.leases.front().collection->prover_index);
   for (const Lease& lease : grant.leases) {
     if (lease.get_owner_index() == context_.holder.self_index) are_provers_lent_ = lease.lender_index.has_value();
     if (lease.producer_index == context_.holder.self_index) worker_.add_lease(grant.block, lease);
@@ -205,7 +208,7 @@ std::optional<Height> ProvingService::find_unleased_height() const {
       (are_provers_lent_ && table_.get_leased_count(context_.holder.self_index) > 0) ||
       table_.get_lessees().is_late(context_.holder.self_index) || !context_.is_provable(height) ||
       !context_.is_within_rewind_limit(height, get_proven_height()) || table_.has_leases_above(height - 1) ||
-      context_.proofs.find_piece(context_.get_block(height), 0)) {
+      proofs_.has_proofs(context_.get_block(height))) {
     return std::nullopt;
   }
   return height;

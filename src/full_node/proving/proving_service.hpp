@@ -52,7 +52,7 @@ class ProvingService {
   Height get_commit_target() const;
   /// While its provers are lent, this producer has no jobs with which a straggler could show its recovery.
   uint32_t count_preferred_threads() const {
-    return are_provers_lent_ ? provers_.count_owned_threads() : provers_.count_preferred_threads();
+    return are_provers_lent_ ? provers_.count_lent_threads() : provers_.count_preferred_threads();
   }
   /// Returns true if the oldest unproven block has waited far too long although a prover works, and proving is
   /// not slow here. An honest leader would have leased it to this producer.
