@@ -88,6 +88,18 @@ TEST_F(IdFlushTest, FewIdsNeedNoFile) {
   EXPECT_EQ(disk.get_operation_count(), 0);
 }
 
+TEST_F(IdFlushTest, InlineEntriesGetNoPageAndLeaveTheLimitToLargerBuckets) {
+  ids.finalize_block(inline_entry_count_max);
+  EXPECT_FALSE(ids.start_flush({.keeps_inline_entries = true}).get_plan().exceeds_buffer_limit());
+  flush_store({.keeps_inline_entries = true});
+  EXPECT_FALSE(ids.store->has_pages());
+  ids.finalize_block(500);
+  flush_store({.keeps_inline_entries = true});
+  for (IdBucketCursor cursor; const IdBucketPtr bucket = cursor.advance(ids.store->pin_tries());) {
+    EXPECT_EQ(bucket->get_page().file == nullptr, bucket->bucket_entry_count <= inline_entry_count_max);
+  }
+}
+
 TEST_F(IdFlushTest, UnchangedPagesAreNotWrittenAgain) {
   ids.finalize_block(5000);
   flush_store();

@@ -121,13 +121,16 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   }
   // If the pruned height has fallen, queries would take the index's missing rows for an absence of transactions.
   outcome_index.discard_if_pruned_above((*header_store)->get_pruned_height());
+  const TimePoint load_start_time = runtime.scheduler.get_time();
   auto state = load_ledger_state(runtime, *epochs, options, **header_store, PageCheck::none);
   PROOFLEDGER_RETURN_IF_ERROR(state);
+  ProducerOptions node_options = limit_intervals(runtime, options);
+  node_options.state_load_duration = runtime.scheduler.get_time() - load_start_time;
   runtime.logger.info("loaded {} accounts at height {}; the last final header has height {}",
                       state->executor->get_account_count(), state->header.height,
                       (*header_store)->get_last_header().height);
   return std::make_unique<ProducerNode>(
-      runtime, chain, limit_intervals(runtime, options),
+      runtime, chain, std::move(node_options),
       ReplicaStores{std::move(epochs), std::move(*header_store), std::move(*block_store), outcome_index},
       std::move(*state));
 }

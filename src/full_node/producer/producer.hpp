@@ -25,6 +25,8 @@ struct ProducerOptions {
   std::optional<Epoch> first_process_epoch;
   /// Optional. The state of a standby, which the first load_ledger_state() takes instead of a snapshot.
   std::shared_ptr<LedgerState> standby_state;
+  /// How long load_ledger_state() took at the start. The node sets it.
+  Duration state_load_duration{};
 };
 
 /// A node that has the ledger and serves clients.

@@ -1,6 +1,7 @@
 #include "producer/snapshot_taker.hpp"
 
 #include "history/snapshot_quarantine.hpp"
+#include "ordering/resource_weight.hpp"
 
 namespace proofledger {
 namespace {
@@ -9,14 +10,17 @@ namespace {
 constexpr uint32_t chunk_account_count = 16384;
 /// About the size of a chunk of accounts.
 constexpr uint64_t id_chunk_size = uint64_t{1} << 20;
-/// Limits a snapshot to about 170 MB/s, so that it leaves the disk and the caches to the block log.
-constexpr Duration chunk_interval = 4ms;
+/// Between the starts of two chunks. It limits a snapshot to about 400 MB/s.
+constexpr Duration chunk_interval = 2500us;
+/// Between the end of a chunk and the next one, once the block log has been behind.
+constexpr Duration contended_pause_duration = 4ms;
 /// While this many executed blocks are not durable, a chunk waits, but no longer than the maximum. A snapshot would
 /// otherwise take most of a saturated disk. See journal/decisions/ordering/admission.md.
 constexpr Height undurable_block_count_min = 3;
 constexpr Duration chunk_wait_max = 2s;
 constexpr size_t retained_snapshot_count = 2;
 constexpr uint64_t derived_interval_min = 1'000'000;
+constexpr int64_t replayed_interval_count = 3;
 /// A derived interval elapses at no more than 200,000 transactions a second. A higher rate would otherwise make all
 /// holders write at the same time, and take disk bandwidth just when the block log needs it.
 constexpr Duration transaction_duration_min = 5us;
@@ -58,20 +62,30 @@ void SnapshotTaker::draw_interval() {
   // Snapshots then write about as much as the block log. See journal/decisions/storage/retention.md for the replay that
   // this allows.
   uint64_t interval = dependencies_.interval_transactions;
-  const uint64_t record_count = dependencies_.pipeline.get_executor().get_account_count() + (id_bucket_size_ / 64);
-  if (interval == 0) interval = std::max(derived_interval_min, record_count * 2 / 5);
+  const uint64_t account_count = dependencies_.pipeline.get_executor().get_account_count();
+  if (interval == 0) interval = std::max(derived_interval_min, account_count * 2 / 5);
+  interval = std::min<uint64_t>(interval, INT64_MAX / replayed_interval_count);
+  interval_ = static_cast<int64_t>(interval);
   // The random part keeps the producers from writing their snapshots at the same time.
   remaining_cost_ = static_cast<int64_t>(interval - dependencies_.runtime.random.draw_uint64() % (interval / 4 + 1));
 }
 
-void SnapshotTaker::handle_finalized_block(const BlockHeader& header) {
-  const TimePoint now = dependencies_.runtime.scheduler.get_time();
-  const int64_t cost = std::min(static_cast<int64_t>(estimate_replay_cost(header)), remaining_cost_);
-  remaining_cost_ -= cost;
-  if (dependencies_.interval_transactions == 0)
-    paced_time_ = std::max(paced_time_, now) + cost * transaction_duration_min;
-  if (remaining_cost_ > 0 || current_ || now < std::max(next_start_time_, paced_time_)) return;
-  start_snapshot(header.height);
+void SnapshotTaker::count_block(const Block& block) {
+  const uint64_t fixed_cost = estimate_replay_cost(BlockHeader());
+  if (dependencies_.interval_transactions == 0 && remaining_cost_ > 0) {
+    const int64_t count = std::min(static_cast<int64_t>(block.transactions.size() + fixed_cost), remaining_cost_);
+    paced_time_ = std::max(paced_time_, dependencies_.runtime.scheduler.get_time()) + count * transaction_duration_min;
+  }
+  remaining_cost_ -= static_cast<int64_t>(sum_resource_weights(block.transactions) + fixed_cost);
+}
+
+void SnapshotTaker::start_due_snapshot(bool is_replaying) {
+  if (remaining_cost_ > (is_replaying ? (1 - replayed_interval_count) * interval_ : 0) || current_ ||
+      dependencies_.pipeline.is_inside_group() ||
+      dependencies_.runtime.scheduler.get_time() < std::max(next_start_time_, paced_time_)) {
+    return;
+  }
+  start_snapshot(dependencies_.pipeline.get_finalized_height());
 }
 
 void SnapshotTaker::request_snapshot() {
@@ -87,7 +101,7 @@ void SnapshotTaker::start_snapshot(Height height) {
   current_ = SnapshotInfo{height, executor.begin_snapshot()};
   if (executor.get_finalized_registry().sequence != 0) current_->registry = executor.get_finalized_registry();
   written_count_ = 0;
-  is_disk_contended_ = false;
+  is_disk_contended_ = is_cancelled_ = false;
   status_ = {};
   dependencies_.pipeline.pin_finalized_ids([this](std::optional<PinnedIds> pinned) {
     if (pinned) {
@@ -118,8 +132,7 @@ void SnapshotTaker::open_writer() {
                                                 file_number);
           const IdFlushPlan& plan = id_flush_->get_plan();
           info.id_entry_count = plan.get_entry_count();
-          id_bucket_size_ = plan.get_bucket_size_max();
-          id_size = id_bucket_size_ + plan.get_page_size_max();
+          id_size = plan.get_bucket_size_max() + plan.get_page_size_max();
           page_files = id_flush_->list_files();
         }
         const std::filesystem::path& directory = dependencies_.directory;
@@ -136,18 +149,16 @@ void SnapshotTaker::open_writer() {
 }
 
 void SnapshotTaker::write_id_buckets() {
-  run_step(
-      [this, syncs_chunk = is_disk_contended_] {
-        const std::vector<StoredBucket> buckets = id_flush_->write_buckets(id_chunk_size);
-        has_unwritten_ids_ = !buckets.empty();
-        for (const StoredBucket& bucket : buckets) writer_->append_id_bucket(bucket);
-        if (syncs_chunk) {
-          id_flush_->sync();
-          writer_->sync();
-        }
-        return Status();
-      },
-      [this] { dependencies_.runtime.scheduler.schedule(chunk_interval, [this] { write_next_chunk(); }); });
+  run_chunk_step([this, syncs_chunk = is_disk_contended_] {
+    const std::vector<StoredBucket> buckets = id_flush_->write_buckets(id_chunk_size);
+    has_unwritten_ids_ = !buckets.empty();
+    for (const StoredBucket& bucket : buckets) writer_->append_id_bucket(bucket);
+    if (syncs_chunk) {
+      id_flush_->sync();
+      writer_->sync();
+    }
+    return Status();
+  });
 }
 
 void SnapshotTaker::commit_snapshot() {
@@ -166,23 +177,33 @@ void SnapshotTaker::commit_snapshot() {
 
 void SnapshotTaker::write_next_chunk(Duration waited_duration) {
   if (written_count_ == current_->account_count) return commit_snapshot();
-  if (waited_duration < chunk_wait_max &&
+  if (is_cancelled_ && status_) {
+    return run_chunk_step([] { return Status(make_error("snapshot_obsolete", "a newer snapshot is being loaded")); });
+  }
+  if (!is_cancelled_ && waited_duration < chunk_wait_max &&
       dependencies_.pipeline.get_executed_height() >= dependencies_.get_durable_height() + undurable_block_count_min) {
     is_disk_contended_ = true;
-    return dependencies_.runtime.scheduler.schedule(chunk_interval,
-                                                    [=, this] { write_next_chunk(waited_duration + chunk_interval); });
+    return dependencies_.runtime.scheduler.schedule(
+        contended_pause_duration, [=, this] { write_next_chunk(waited_duration + contended_pause_duration); });
   }
   if (has_unwritten_ids_) return write_id_buckets();
   // The accounts are copied even after a failure, because only the last copy unpins the state.
   AccountChunkReader read_chunk = dependencies_.pipeline.get_executor().copy_snapshot_accounts(chunk_account_count);
   written_count_ += std::min(chunk_account_count, current_->account_count - written_count_);
-  run_step(
-      [this, read_chunk = std::move(read_chunk), syncs_chunk = is_disk_contended_] {
-        writer_->append_accounts(read_chunk());
-        if (syncs_chunk) writer_->sync();
-        return Status();
-      },
-      [this] { dependencies_.runtime.scheduler.schedule(chunk_interval, [this] { write_next_chunk(); }); });
+  run_chunk_step([this, read_chunk = std::move(read_chunk), syncs_chunk = is_disk_contended_] {
+    writer_->append_accounts(read_chunk());
+    if (syncs_chunk) writer_->sync();
+    return Status();
+  });
+}
+
+void SnapshotTaker::run_chunk_step(std::function<Status()> step) {
+  Scheduler& scheduler = dependencies_.runtime.scheduler;
+  run_step(std::move(step), [this, &scheduler, next_time = scheduler.get_time() + chunk_interval] {
+    Duration delay = is_disk_contended_ ? contended_pause_duration : next_time - scheduler.get_time();
+    if (is_cancelled_) delay = 0s;
+    scheduler.schedule(std::max<Duration>(delay, 0s), [this] { write_next_chunk(); });
+  });
 }
 
 void SnapshotTaker::run_step(std::function<Status()> step, Callback on_done) {
@@ -192,10 +213,11 @@ void SnapshotTaker::run_step(std::function<Status()> step, Callback on_done) {
       status_ = step();
     } catch (const IoError& error) {
       status_ = make_error("io_error", "{}", error.what());
-      writer_.reset();
-      remove_temporary_snapshots(dependencies_.runtime.file_system, dependencies_.directory);
     }
     if (status_) return;
+    if (std::exchange(writer_, nullptr) || status_.error().code == "io_error") {
+      remove_temporary_snapshots(dependencies_.runtime.file_system, dependencies_.directory);
+    }
     id_flush_.reset();
     has_unwritten_ids_ = false;
   };
@@ -204,6 +226,12 @@ void SnapshotTaker::run_step(std::function<Status()> step, Callback on_done) {
 
 void SnapshotTaker::finish_snapshot() {
   const Height height = std::exchange(current_, std::nullopt)->height;
+  if (!status_ && status_.error().code == "snapshot_obsolete") {
+    // The snapshot is due again if the load does not happen.
+    remaining_cost_ = std::min<int64_t>(remaining_cost_, 0);
+    dependencies_.runtime.logger.info("cancelled the snapshot of height {}", height);
+    return;
+  }
   next_request_time_ = dependencies_.runtime.scheduler.get_time() + request_interval_min;
   if (dependencies_.interval_transactions == 0) {
     const TimePoint now = dependencies_.runtime.scheduler.get_time();

@@ -28,8 +28,15 @@ class SnapshotTaker {
 
   explicit SnapshotTaker(Dependencies dependencies);
 
-  /// Must follow Executor::finalize() and ClientService::on_block_finalized() for the block of `header`.
-  void handle_finalized_block(const BlockHeader& header);
+  /// Counts a finalized block towards the interval.
+  void count_block(const Block& block);
+  /// Must follow Executor::finalize() and ClientService::on_block_finalized(). A holder that `is_replaying` lets three
+  /// intervals elapse, because a snapshot would slow a replay that usually ends sooner.
+  void start_due_snapshot(bool is_replaying);
+  /// For a state that continues from a snapshot.
+  void restart_interval() { draw_interval(); }
+  /// Makes the current snapshot end without a file, unless it is being committed.
+  void cancel_snapshot() { is_cancelled_ = true; }
   /// Starts a snapshot now, unless one is being written or the last one ended recently.
   void request_snapshot();
   bool is_writing() const { return current_.has_value(); }
@@ -45,11 +52,14 @@ class SnapshotTaker {
   void write_next_chunk(Duration waited_duration = {});
   /// Runs `step` on queue_ unless an earlier one has failed, and then `on_done`.
   void run_step(std::function<Status()> step, Callback on_done);
+  /// Like run_step(), and then continues with the next chunk.
+  void run_chunk_step(std::function<Status()> step);
   void finish_snapshot();
 
   Dependencies dependencies_;
   JobQueue& queue_;
-  /// Replay cost, in transactions, that remains until the next snapshot.
+  /// The next two are in the units of sum_resource_weights(). The second is negative while a snapshot is overdue.
+  int64_t interval_ = 0;
   int64_t remaining_cost_ = 0;
   /// When the cost counted so far would have accrued at the highest counted rate.
   TimePoint paced_time_ = TimePoint::min();
@@ -62,14 +72,13 @@ class SnapshotTaker {
   uint32_t written_count_ = 0;
   /// Once a chunk has waited, each is synced, so that the block log never waits for more than one.
   bool is_disk_contended_ = false;
+  bool is_cancelled_ = false;
   /// Used only by jobs of queue_.
   std::unique_ptr<SnapshotWriter> writer_;
-  /// Null if the state has no ids. Like the next three, it is used only by the one running job and its continuation.
+  /// Null if the state has no ids. Like the next two, it is used only by the one running job and its continuation.
   std::unique_ptr<IdFlush> id_flush_;
   IdTries pinned_ids_;
   bool has_unwritten_ids_ = false;
-  /// The size of the id buckets in the last snapshot.
-  uint64_t id_bucket_size_ = 0;
   /// The first failure of the current snapshot. Used only by the one running job and its continuation.
   Status status_;
   uint64_t skipped_count_ = 0;

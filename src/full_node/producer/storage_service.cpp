@@ -21,7 +21,8 @@ StorageService::StorageService(Dependencies dependencies)
                   .clients = clients_,
                   .directory = get_snapshot_directory(dependencies_.options),
                   .interval_transactions = settings_.snapshot_interval_transactions,
-                  .id_flush_limits = {uint64_t{settings_.id_buffer_mib} << 20},
+                  .id_flush_limits = {.buffer_size_max = uint64_t{settings_.id_buffer_mib} << 20,
+                                      .keeps_inline_entries = settings_.id_buffer_mib != 0},
                   .holder_index = std::min(context_.self_index, context_.peers.get_count() - 1),
                   .holder_count = context_.peers.get_count(),
                   .get_durable_height = [this] { return replica_.get_tree().get_durable_height(); },
@@ -91,7 +92,8 @@ void StorageService::fetch_remote_reads(RemoteReadsPtr reads, Callback on_done) 
 
 void StorageService::handle_finalized(const CommittedBlockPtr& block) {
   recovery_.handle_finalized(block);
-  if (!recovery_.is_syncing()) snapshots_.handle_finalized_block(block->header);
+  snapshots_.count_block(*block->executed->block);
+  if (!recovery_.is_syncing()) snapshots_.start_due_snapshot(replica_.is_replaying());
 }
 
 std::optional<Height> StorageService::find_final_height() const {

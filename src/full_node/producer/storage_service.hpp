@@ -48,8 +48,13 @@ class StorageService final : private RecoveryHost {
   Duration get_round_trip() const override { return dependencies_.get_round_trip(); }
   void request_snapshot() override { snapshots_.request_snapshot(); }
   bool is_writing_snapshot() const override { return snapshots_.is_writing(); }
+  void cancel_snapshot() override { snapshots_.cancel_snapshot(); }
+  Duration get_load_duration() const override { return dependencies_.options.state_load_duration; }
   void load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) override {
-    replica_.load_snapshot(header, std::move(on_done));
+    replica_.load_snapshot(header, [this, on_done = std::move(on_done)](const Status& status) {
+      if (status) snapshots_.restart_interval();
+      on_done(status);
+    });
   }
   void reload_state(Callback on_done) override { replica_.reload_state(std::move(on_done)); }
   void index_block(const CommittedBlockPtr& block) override { clients_.index_old_block(block); }

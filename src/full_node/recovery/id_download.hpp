@@ -6,7 +6,8 @@
 
 namespace proofledger {
 
-/// Stores the ids of a downloaded snapshot in one page file. It keeps one hash for each account in memory. Blocking.
+/// Stores the ids of a downloaded snapshot in one page file, except for the smallest buckets. It keeps one hash for
+/// each account in memory. Blocking.
 class IdDownload {
  public:
   /// `info` must have ids. See IdPageWriter for `file_number`.
@@ -15,6 +16,7 @@ class IdDownload {
 
   /// `chunk` is untrusted: the encodings of the next BucketEntries. Fails with "corrupt".
   Status append_chunk(ByteSpan chunk, SnapshotWriter& snapshot);
+  uint64_t get_missing_entry_count() const { return missing_entry_count_; }
   /// Returns true once all entries are durable.
   bool is_complete() const { return roots_.has_value(); }
   /// Only once is_complete().

@@ -17,13 +17,29 @@ namespace proofledger {
 /// A chunk is at least this large, unless it is the last one. See message_limits.hpp.
 inline constexpr size_t transfer_chunk_size = size_t{1} << 20;
 
-/// Starts a transfer, which replaces the sender's previous one, or raises the limit of the running one.
+/// The most chunks that are in flight or wait for the receiver's disk: 1.6 GB/s at a round trip of 20 ms.
+inline constexpr uint64_t transfer_window_chunk_count = 32;
+
+/// Starts a transfer, which replaces the sender's previous one, or updates the running one.
 struct SnapshotRequest {
   uint64_t transfer_id = 0;
   /// 0 for the genesis accounts.
   Height height = 0;
-  /// The server may send the chunks with an index below this.
+  /// The server may send the chunks with an index below this. 0 ends the transfer.
   uint64_t chunk_index_limit = 0;
+  /// The server keeps the chunks from this index on.
+  uint64_t received_chunk_count = 0;
+  /// A new value makes the server send the kept chunks again.
+  uint32_t resend_count = 0;
+
+  bool operator==(const SnapshotRequest&) const = default;
+};
+
+/// Answers a request that changes nothing. It follows the sent chunks, so those that the receiver lacks are lost.
+struct SnapshotProgress {
+  uint64_t transfer_id = 0;
+  uint64_t sent_chunk_count = 0;
+  uint32_t resend_count = 0;
 };
 
 struct SnapshotChunk {
@@ -134,6 +150,6 @@ struct IdRangesResponse {
 using RecoveryMessage =
     std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest, ResultsResponse, CustodyCheck,
                  CustodyAnswer, BlockPartRequest, BlockPartResponse, CertificateRequest, CertificateResponse,
-                 TimestampsRequest, TimestampsResponse, IdRangesRequest, IdRangesResponse>;
+                 TimestampsRequest, TimestampsResponse, IdRangesRequest, IdRangesResponse, SnapshotProgress>;
 
 }  // namespace proofledger

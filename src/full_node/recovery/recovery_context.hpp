@@ -30,6 +30,10 @@ class RecoveryHost {
   /// Writes a snapshot of the finalized state, unless one is being written or has ended recently.
   virtual void request_snapshot() = 0;
   virtual bool is_writing_snapshot() const = 0;
+  /// Makes the snapshot that is being written end soon, without a file.
+  virtual void cancel_snapshot() = 0;
+  /// Returns the measured duration of a load of the ledger state.
+  virtual Duration get_load_duration() const = 0;
   /// Replaces the ledger with the local snapshot of the final `header`. If that is invalid, the producer removes it,
   /// loads the state that it would load at a start, and passes the error to `on_done`.
   virtual void load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) = 0;

@@ -150,6 +150,7 @@ Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) 
           [&](SnapshotRequest& request) { snapshot_server_.handle_request(sender_index, request); },
           [&](SnapshotChunk& chunk) { downloader.handle_chunk(sender_index, std::move(chunk)); },
           [&](SnapshotUnavailable& unavailable) { downloader.handle_unavailable(sender_index, unavailable); },
+          [&](SnapshotProgress& progress) { downloader.handle_progress(sender_index, progress); },
           [&](ResultsRequest& request) { results_server_.handle_request(sender_index, request); },
           [&](ResultsResponse& response) { history_.handle_results(sender_index, std::move(response)); },
           [&](CustodyCheck& check) { status = custody_responder_.handle_check(sender_index, std::move(check)); },

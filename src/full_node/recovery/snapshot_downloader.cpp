@@ -7,10 +7,12 @@
 namespace proofledger {
 namespace {
 
-/// Chunks in flight or waiting for the disk: 400 MB/s at a round trip of 20 ms.
-constexpr uint64_t window_chunk_count = 8;
-/// Keeps the source from ending the transfer as idle while a chunk crosses a slow link.
-constexpr Duration request_interval = 2s;
+/// A repeated request reveals lost chunks, and keeps the source from ending the transfer as idle.
+constexpr Duration request_interval = 100ms;
+/// The idle timeout of a source.
+constexpr Duration outage_duration_max = 60s;
+constexpr Duration rate_sample_duration = 5s;
+constexpr Duration forecast_duration_max = std::chrono::hours(24 * 365);
 /// Leaves space for a chunk and for the blocks that arrive meanwhile.
 constexpr uint64_t available_size_min = uint64_t{128} << 20;
 /// Covers an account without signers. Signers, like nonce data and ids, count against the allowance, so that a lying
@@ -19,15 +21,6 @@ constexpr uint64_t account_base_size = 256;
 constexpr uint64_t initial_allowance = uint64_t{64} << 20;
 constexpr uint32_t allowance_increase_count_max = 10;
 static_assert(initial_allowance << (3 * allowance_increase_count_max) >= account_size_max * UINT32_MAX);
-
-Duration compute_transfer_time(const SnapshotDownloader::Request& request, uint64_t size) {
-  return Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(request.bytes_per_second_min);
-}
-
-/// Returns how far a holder may fall behind the minimum rate.
-Duration compute_chunk_timeout(const SnapshotDownloader::Request& request) {
-  return std::max<Duration>(3s, compute_transfer_time(request, recovery_message_size_max));
-}
 
 }  // namespace
 
@@ -54,23 +47,22 @@ SnapshotDownloader::SnapshotDownloader(const RecoveryContext& context)
     : context_(context), queue_(context.holder.runtime.scheduler.create_job_queue("snapshot-fetch", 1)) {}
 
 void SnapshotDownloader::start_download(Request request) {
-  // The time of two windows at the minimum rate: a silent holder costs 0.5 s on the first attempt.
-  const Duration first_chunk_timeout = std::min(
-      compute_chunk_timeout(request), compute_transfer_time(request, 2 * window_chunk_count * transfer_chunk_size));
   download_ = std::make_shared<Download>(Download{.request = std::move(request),
                                                   .transfer_id = context_.holder.runtime.random.draw_uint64(),
-                                                  .deadline = context_.holder.get_time() + first_chunk_timeout});
+                                                  .start_time = context_.holder.get_time()});
   request_chunks();
 }
 
 void SnapshotDownloader::request_chunks() const {
   download_->request_time = context_.holder.get_time();
   // The window starts at one chunk, because the chunks of an abandoned download still occupy the link.
-  const uint64_t window_size = std::min(download_->written_chunk_count + 1, window_chunk_count);
+  const uint64_t window_size = std::min(download_->written_chunk_count + 1, transfer_window_chunk_count);
   context_.send(download_->request.peer_index,
                 SnapshotRequest{.transfer_id = download_->transfer_id,
                                 .height = download_->request.header.height,
-                                .chunk_index_limit = download_->written_chunk_count + window_size});
+                                .chunk_index_limit = download_->written_chunk_count + window_size,
+                                .received_chunk_count = download_->received_chunk_count,
+                                .resend_count = download_->resend_count});
 }
 
 void SnapshotDownloader::update() {
@@ -79,22 +71,48 @@ void SnapshotDownloader::update() {
   const bool is_writing = download_->written_chunk_count < download_->received_chunk_count;
   if (context_.pipeline.has_state() && context_.pipeline.get_executed_height() >= request.header.height) {
     finish_download(make_error("snapshot_obsolete", "replay has reached height {}", request.header.height));
-  } else if (!is_writing && !context_.holder.peers.is_connected(request.peer_index)) {
+  } else if (!is_writing && !context_.holder.peers.is_connected(request.peer_index) && has_waited(0s)) {
     finish_download(make_error("disconnected", "the link closed after {} bytes", download_->received_size));
-  } else if (!is_writing && is_overdue(download_->deadline)) {
-    finish_download(make_error("timeout", "the rate fell below {} bytes/s after {} bytes", request.bytes_per_second_min,
+  } else if (!is_writing && has_waited(request.chunk_timeout + 2 * context_.host.get_round_trip())) {
+    // The round trips allow for the congestion of the own link, which a new download would only add to.
+    finish_download(make_error("timeout", "no chunk has arrived for {} ms after {} bytes",
+                               (context_.holder.get_time() - download_->progress_time) / 1ms,
                                download_->received_size));
   } else if (context_.holder.get_time() >= download_->request_time + request_interval) {
     request_chunks();
   }
 }
 
-bool SnapshotDownloader::is_overdue(TimePoint deadline) const {
-  return context_.holder.get_time() >= deadline + 2 * context_.host.get_round_trip();
+// Waiting for as long as a new download would need to get this far at most doubles the cost of a failed source.
+bool SnapshotDownloader::has_waited(Duration duration_min) const {
+  const Duration run_duration = std::min(download_->progress_time - download_->start_time, outage_duration_max);
+  return context_.holder.get_time() >= download_->progress_time + std::max(duration_min, run_duration);
+}
+
+void SnapshotDownloader::update_forecast(uint64_t missing_size) const {
+  const TimePoint now = context_.holder.get_time();
+  if (download_->rate_sample) {
+    const auto [sample_time, sample_size] = *download_->rate_sample;
+    if (now < sample_time + rate_sample_duration) return;
+    const double ratio = static_cast<double>(missing_size) / static_cast<double>(sample_size - missing_size);
+    const auto duration = std::chrono::duration_cast<Duration>(
+        std::min<std::chrono::duration<double>>(ratio * (now - sample_time), forecast_duration_max));
+    download_->forecast = Forecast{duration, now + duration - download_->start_time};
+  }
+  download_->rate_sample = {now, missing_size};
 }
 
 bool SnapshotDownloader::is_current(uint32_t sender_index, uint64_t transfer_id) const {
   return download_ && download_->request.peer_index == sender_index && download_->transfer_id == transfer_id;
+}
+
+void SnapshotDownloader::handle_progress(uint32_t sender_index, const SnapshotProgress& progress) {
+  if (!is_current(sender_index, progress.transfer_id) || progress.resend_count != download_->resend_count ||
+      progress.sent_chunk_count <= download_->received_chunk_count) {
+    return;
+  }
+  ++download_->resend_count;
+  request_chunks();
 }
 
 void SnapshotDownloader::handle_unavailable(uint32_t sender_index, const SnapshotUnavailable& message) {
@@ -105,11 +123,7 @@ void SnapshotDownloader::handle_unavailable(uint32_t sender_index, const Snapsho
 Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
   const SnapshotInfo& info = chunk.info;
   PROOFLEDGER_RETURN_IF_ERROR(check_snapshot_info(info, download_->request.header, context_.holder.chain->genesis));
-  if (chunk.chunk_index != download_->received_chunk_count) {
-    return make_error("chunk_lost", "chunk has index {}, expected {}", chunk.chunk_index,
-                      download_->received_chunk_count);
-  }
-  if (chunk.chunk_index >= download_->written_chunk_count + window_chunk_count) {
+  if (chunk.chunk_index >= download_->written_chunk_count + transfer_window_chunk_count) {
     return make_error("snapshot_invalid", "chunk {} was not requested", chunk.chunk_index);
   }
   const uint64_t size_max = download_->request.get_size_max(info.account_count);
@@ -117,34 +131,30 @@ Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
     return make_error("snapshot_too_large", "the snapshot of {} accounts exceeds {} bytes", info.account_count,
                       size_max);
   }
-  if (is_overdue(download_->deadline + compute_chunk_timeout(download_->request))) {
-    return make_error("timeout", "chunk {} is late", chunk.chunk_index);
-  }
   return {};
 }
 
 void SnapshotDownloader::handle_chunk(uint32_t sender_index, SnapshotChunk chunk) {
-  if (!is_current(sender_index, chunk.transfer_id)) return;
+  // A chunk that follows a lost one is sent again.
+  if (!is_current(sender_index, chunk.transfer_id) || chunk.chunk_index != download_->received_chunk_count) return;
   if (Status status = check_chunk(chunk); !status) return finish_download(std::move(status));
-  const Duration chunk_timeout = compute_chunk_timeout(download_->request);
-  const uint64_t size = chunk.get_size();
-  if (download_->received_chunk_count++ == 0) download_->deadline = context_.holder.get_time() + chunk_timeout;
-  download_->received_size += size;
-  received_size_total_ += size;
-  const Duration earned_time = compute_transfer_time(download_->request, size);
-  download_->deadline = std::min(download_->deadline + earned_time, context_.holder.get_time() + chunk_timeout);
+  ++download_->received_chunk_count;
+  download_->received_size += chunk.get_size();
+  received_size_total_ += chunk.get_size();
   run_job(
       queue_,
-      [this, download = download_, chunk = std::move(chunk)]() -> Result<bool> {
-        if (download->has_failed) return false;
-        auto is_complete = write_chunk(*download, chunk);
-        download->has_failed = !is_complete;
-        return is_complete;
+      [this, download = download_, chunk = std::move(chunk)]() -> Result<uint64_t> {
+        if (download->has_failed) return make_error("snapshot_invalid", "an earlier chunk has failed");
+        auto missing_size = write_chunk(*download, chunk);
+        download->has_failed = !missing_size;
+        return missing_size;
       },
-      [this, download = download_](const Result<bool>& is_complete) {
+      [this, download = download_](const Result<uint64_t>& missing_size) {
         if (download != download_) return;
-        if (!is_complete || *is_complete) return finish_download(is_complete.map([](bool) {}));
+        if (!missing_size || *missing_size == 0) return finish_download(missing_size.map([](uint64_t) {}));
         ++download_->written_chunk_count;
+        download_->progress_time = context_.holder.get_time();
+        update_forecast(*missing_size);
         request_chunks();
       });
 }
@@ -188,7 +198,12 @@ Status SnapshotDownloader::write_accounts(Download& download, const SnapshotChun
   return {};
 }
 
-Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotChunk& chunk) const try {
+uint64_t SnapshotDownloader::Download::get_missing_size() const {
+  static const uint64_t account_size_min = encode(Account()).size();
+  return (missing_account_count * account_size_min) + (ids ? ids->get_missing_entry_count() * sizeof(IdEntry) : 0);
+}
+
+Result<uint64_t> SnapshotDownloader::write_chunk(Download& download, const SnapshotChunk& chunk) const try {
   if (!download.writer) PROOFLEDGER_RETURN_IF_ERROR(open_writer(download, chunk.info));
   // A lying holder can raise the limit. Its file must not fill the disk.
   if (download.request.oversized_download_count != 0 &&
@@ -201,22 +216,23 @@ Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotC
     if (const Status status = download.ids->append_chunk(chunk.id_buckets, *download.writer); !status) {
       return make_error("snapshot_invalid", "chunk {}: {}", chunk.chunk_index, status.error().message);
     }
-    if (chunk.accounts.empty()) return false;
+    if (chunk.accounts.empty()) return download.get_missing_size();
   }
   PROOFLEDGER_RETURN_IF_ERROR(write_accounts(download, chunk));
-  if (download.missing_account_count != 0) return false;
+  if (download.missing_account_count != 0) return download.get_missing_size();
   // The download is not verified yet, so it must not overwrite an unreadable snapshot of the same height.
   FileSystem& file_system = context_.holder.runtime.file_system;
   const auto path = get_snapshot_path(context_.snapshot_directory, download.request.header.height);
   if (file_system.exists(path)) quarantine_snapshot(file_system, path);
   download.writer->commit();
-  return true;
+  return 0;
 } catch (const IoError& error) {
   return make_error("io_error", "{}", error.what());
 }
 
 void SnapshotDownloader::finish_download(Status status) {
   const auto download = std::exchange(download_, nullptr);
+  context_.send(download->request.peer_index, SnapshotRequest{download->transfer_id, download->request.header.height});
   const bool is_complete = status.has_value();
   queue_.submit(
       [this, download, is_complete] {

@@ -5,11 +5,13 @@
 namespace proofledger {
 namespace {
 
-/// One chunk in each turn limits all transfers together to about 400 MB/s.
-constexpr Duration turn_interval = 3ms;
+/// How often a full queue is checked. The queued bytes last this long on a link of 8 Gbit/s.
+constexpr Duration poll_interval = 1ms;
 /// Live batches share the connection, and wait behind at most this many bytes and one chunk.
 constexpr size_t queued_size_max = size_t{1} << 20;
-constexpr Duration idle_timeout = 10s;
+/// A download resumes after an outage of up to this duration.
+constexpr Duration idle_timeout = 60s;
+constexpr Duration expiry_interval = 5s;
 
 }  // namespace
 
@@ -21,22 +23,45 @@ SnapshotServer::SnapshotServer(const RecoveryContext& context, std::function<voi
 
 void SnapshotServer::handle_request(uint32_t sender_index, const SnapshotRequest& request) {
   TransferPtr& transfer = transfers_[sender_index];
-  if (transfer && transfer->request.transfer_id == request.transfer_id) {
-    transfer->request.chunk_index_limit = request.chunk_index_limit;
-    transfer->deadline = context_.holder.get_time() + idle_timeout;
+  if (!transfer || transfer->request.transfer_id != request.transfer_id) {
+    if (transfer) finish_transfer(transfer);
+    transfer = std::make_shared<Transfer>(Transfer{.request = {request.transfer_id, request.height}});
+  }
+  if (request.chunk_index_limit == 0) return finish_transfer(transfer);
+  // A restart of this process has dropped the transfer if the receiver has chunks that were not read.
+  if (transfer->is_finished || request.received_chunk_count > transfer->get_read_chunk_count()) {
+    finish_transfer(transfer);
+    context_.send(sender_index, SnapshotUnavailable{request.transfer_id});
     return;
   }
-  if (transfer) finish_transfer(transfer);
-  transfer =
-      std::make_shared<Transfer>(Transfer{.request = request, .deadline = context_.holder.get_time() + idle_timeout});
-  schedule_turn();
+  update_transfer(sender_index, *transfer, request);
+  schedule_expiry();
+  take_turn();
 }
 
-void SnapshotServer::schedule_turn() {
-  if (std::exchange(is_turn_scheduled_, true)) return;
-  context_.holder.runtime.scheduler.schedule(turn_interval, [this] {
-    is_turn_scheduled_ = false;
-    take_turn();
+void SnapshotServer::update_transfer(uint32_t peer_index, Transfer& transfer, const SnapshotRequest& request) {
+  transfer.deadline = context_.holder.get_time() + idle_timeout;
+  SnapshotRequest& current = transfer.request;
+  if (request == current && context_.get_queued_size(peer_index) <= queued_size_max) {
+    context_.send(peer_index, SnapshotProgress{request.transfer_id, transfer.next_chunk_index, request.resend_count});
+  }
+  for (; current.received_chunk_count < request.received_chunk_count; ++current.received_chunk_count) {
+    transfer.kept_chunks.pop_front();
+  }
+  if (std::exchange(current.resend_count, request.resend_count) != request.resend_count) transfer.next_chunk_index = 0;
+  transfer.next_chunk_index = std::max(transfer.next_chunk_index, current.received_chunk_count);
+  current.chunk_index_limit =
+      std::min(request.chunk_index_limit, current.received_chunk_count + transfer_window_chunk_count);
+}
+
+void SnapshotServer::schedule_expiry() {
+  if (std::exchange(is_expiry_scheduled_, true)) return;
+  context_.holder.runtime.scheduler.schedule(expiry_interval, [this] {
+    is_expiry_scheduled_ = false;
+    for (const TransferPtr& transfer : transfers_) {
+      if (transfer && context_.holder.get_time() >= transfer->deadline) finish_transfer(transfer);
+      if (transfer && !transfer->is_finished) schedule_expiry();
+    }
   });
 }
 
@@ -45,33 +70,55 @@ void SnapshotServer::take_turn() {
   for (uint32_t step = 1; step <= context_.holder.peers.get_count(); ++step) {
     const uint32_t peer_index = (previous_index + step) % context_.holder.peers.get_count();
     const TransferPtr& transfer = transfers_[peer_index];
-    if (transfer && context_.holder.get_time() >= transfer->deadline) finish_transfer(transfer);
     if (!transfer || transfer->is_finished) continue;
-    schedule_turn();
-    if (!is_reading_ && transfer->next_chunk_index < transfer->request.chunk_index_limit &&
-        context_.get_queued_size(peer_index) <= queued_size_max) {
-      send_chunk(peer_index, transfer);
+    if (send_kept_chunks(peer_index, *transfer)) {
+      if (!is_reading_ && !transfer->is_fully_read &&
+          transfer->next_chunk_index < transfer->request.chunk_index_limit) {
+        read_next_chunk(peer_index, transfer);
+      }
+    } else if (!std::exchange(is_turn_scheduled_, true)) {
+      context_.holder.runtime.scheduler.schedule(poll_interval, [this] {
+        is_turn_scheduled_ = false;
+        take_turn();
+      });
     }
   }
 }
 
-void SnapshotServer::send_chunk(uint32_t peer_index, const TransferPtr& transfer) {
-  is_reading_ = true;
+bool SnapshotServer::send_kept_chunks(uint32_t peer_index, Transfer& transfer) const {
+  const SnapshotRequest& request = transfer.request;
+  for (; transfer.next_chunk_index < std::min(request.chunk_index_limit, transfer.get_read_chunk_count());
+       ++transfer.next_chunk_index) {
+    if (context_.get_queued_size(peer_index) > queued_size_max) return false;
+    // The receiver requests a chunk again that a closed link has dropped.
+    context_.holder.peers.send(peer_index, Channel::snapshot,
+                               transfer.kept_chunks[transfer.next_chunk_index - request.received_chunk_count]);
+  }
+  return true;
+}
+
+void SnapshotServer::read_next_chunk(uint32_t peer_index, const TransferPtr& transfer) {
+  is_reading_ = transfer->has_reader = true;
   last_peer_index_ = peer_index;
-  transfer->deadline = context_.holder.get_time() + idle_timeout;
-  const SnapshotChunk chunk{.transfer_id = transfer->request.transfer_id, .chunk_index = transfer->next_chunk_index++};
+  const SnapshotChunk chunk{.transfer_id = transfer->request.transfer_id,
+                            .chunk_index = transfer->get_read_chunk_count()};
   run_job(
       queue_,
       [this, transfer, chunk, height = transfer->request.height] { return read_chunk(*transfer, height, chunk); },
       [this, peer_index, transfer](const Result<SharedBytes>& message) {
         is_reading_ = false;
-        if (message && *message && context_.holder.peers.send(peer_index, Channel::snapshot, *message)) return;
-        if (!message) report_page_failure(*transfer);
-        finish_transfer(transfer);
-        if (message) return;
-        context_.holder.runtime.logger.warn("cannot serve a snapshot: {}", message.error().message);
-        if (message.error().code == "io_error") on_read_error_(transfer->request.height);
-        context_.send(peer_index, SnapshotUnavailable{transfer->request.transfer_id});
+        if (!message) {
+          report_page_failure(*transfer);
+          finish_transfer(transfer);
+          context_.holder.runtime.logger.warn("cannot serve a snapshot: {}", message.error().message);
+          if (message.error().code == "io_error") on_read_error_(transfer->request.height);
+          context_.send(peer_index, SnapshotUnavailable{transfer->request.transfer_id});
+        } else if (!*message) {
+          transfer->is_fully_read = true;
+        } else if (!transfer->is_finished) {
+          transfer->kept_chunks.push_back(*message);
+        }
+        take_turn();
       });
 }
 
@@ -118,7 +165,8 @@ void SnapshotServer::report_page_failure(const Transfer& transfer) const {
 }
 
 void SnapshotServer::finish_transfer(const TransferPtr& transfer) {
-  if (std::exchange(transfer->is_finished, true) || transfer->next_chunk_index == 0) return;
+  transfer->kept_chunks.clear();
+  if (std::exchange(transfer->is_finished, true) || !transfer->has_reader) return;
   // Closing a pruned file frees its blocks, which takes too long for the protocol thread.
   queue_.submit(
       [transfer] {

@@ -5,8 +5,8 @@
 
 namespace proofledger {
 
-/// Streams local snapshots to other holders, in turns and at a bounded total rate. A transfer keeps its file open, so
-/// pruning does not interrupt it. A corrupt snapshot is removed instead of served.
+/// Streams local snapshots to other holders, in turns and as fast as their links accept them. A transfer keeps its file
+/// open, so pruning does not interrupt it. A corrupt snapshot is removed instead of served.
 class SnapshotServer {
  public:
   /// Calls `on_read_error` with the height of a snapshot whose read fails with "io_error".
@@ -18,23 +18,32 @@ class SnapshotServer {
   struct Transfer {
     SnapshotRequest request;
     uint64_t next_chunk_index = 0;
-    /// The transfer ends at this time unless a chunk is sent or requested.
+    /// The chunks that have been read, from request.received_chunk_count on.
+    std::deque<SharedBytes> kept_chunks;
+    /// The transfer ends at this time unless another request arrives.
     TimePoint deadline;
+    bool has_reader = false;
+    bool is_fully_read = false;
     bool is_finished = false;
     // Used only by jobs of queue_.
     std::optional<SnapshotReader> reader;
     std::shared_ptr<IdPageDirectory> page_directory;
     std::optional<SnapshotBucketReader> bucket_reader;
+
+    uint64_t get_read_chunk_count() const { return request.received_chunk_count + kept_chunks.size(); }
   };
   using TransferPtr = std::shared_ptr<Transfer>;
 
-  void schedule_turn();
+  void update_transfer(uint32_t peer_index, Transfer& transfer, const SnapshotRequest& request);
   void take_turn();
-  void send_chunk(uint32_t peer_index, const TransferPtr& transfer);
+  /// Sends the kept chunks that are requested. Returns false if the link's queue is full.
+  bool send_kept_chunks(uint32_t peer_index, Transfer& transfer) const;
+  void read_next_chunk(uint32_t peer_index, const TransferPtr& transfer);
   /// Returns null after the last chunk. Blocking.
   Result<SharedBytes> read_chunk(Transfer& transfer, Height height, SnapshotChunk chunk) const;
   /// Passes on the failure of a page that the current state may use too.
   void report_page_failure(const Transfer& transfer) const;
+  void schedule_expiry();
   void finish_transfer(const TransferPtr& transfer);
 
   const RecoveryContext& context_;
@@ -44,6 +53,7 @@ class SnapshotServer {
   std::vector<TransferPtr> transfers_;
   uint32_t last_peer_index_ = 0;
   bool is_turn_scheduled_ = false;
+  bool is_expiry_scheduled_ = false;
   bool is_reading_ = false;
 };
 

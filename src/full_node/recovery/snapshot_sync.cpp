@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration listing_interval = 250ms;
 constexpr Duration retry_delay = 250ms;
+constexpr Duration cancellation_poll_interval = 10ms;
 /// After a failure of the local disk, which another holder would not cure.
 constexpr Duration disk_retry_delay = 10s;
 /// After this time without progress, replay is taken to need a block that no holder delivers.
@@ -15,13 +16,17 @@ constexpr Duration replay_stall_timeout = 3s;
 /// Bounds the snapshots that a lying holder can cause. One is enough for an honest holder.
 constexpr Duration demand_interval_min = 10min;
 constexpr uint64_t derived_transaction_count_min = 1'000'000;
-/// The minimum rate halves with each failure of a holder, down to 1 MiB/s, so a slow network still succeeds.
-constexpr uint64_t first_bytes_per_second_min = uint64_t{32} << 20;
-constexpr uint32_t rate_halving_count_max = 5;
-/// If more holders miss a rate than can be faulty, the own link is slow. The rate then falls 16-fold, down to 1
-/// KiB/s.
-constexpr uint32_t link_halving_step = 4;
-constexpr uint32_t link_halving_count_max = 15;
+/// What a download takes besides the time for its bytes.
+constexpr Duration download_overhead = 500ms;
+/// The timeout of a chunk doubles with each failure of a holder, up to 12 s.
+constexpr Duration first_chunk_timeout = 3s;
+constexpr uint32_t peer_doubling_count_max = 2;
+/// If more holders miss a timeout than can be faulty, the own link is slow. The timeout then rises fourfold, until the
+/// largest chunk may arrive at 1 KiB/s.
+constexpr uint32_t link_doubling_step = 2;
+constexpr uint32_t link_doubling_count_max = 11;
+/// What a download from an untried holder is assumed to take.
+constexpr Duration assumed_download_duration = 60s;
 
 }  // namespace
 
@@ -154,24 +159,32 @@ Height SnapshotSync::find_local_height(Height height_max) const {
 }
 
 void SnapshotSync::update() {
+  const auto final_height = context_.host.find_final_height();
+  const Height executed_height = context_.pipeline.get_executed_height();
+  const bool is_replaying = final_height && *final_height > executed_height;
+  if (!is_replaying || !context_.pipeline.has_state()) replay_meter_.reset();
+  if (is_replaying && context_.pipeline.has_state())
+    replay_meter_.record_height(context_.holder.get_time(), executed_height);
   downloader_.update();
+  check_download();
   id_repair_.update();
   // The state need not be current: that takes a new final block, which may need the holder that awaits the snapshot.
   const bool has_failed_state = context_.pipeline.get_id_store()->has_failed();
   if (!is_active_ && context_.pipeline.has_state() && !has_failed_state) request_required_snapshot();
-  if (is_active_ || context_.holder.get_time() < next_attempt_time_ || context_.host.is_writing_snapshot()) return;
+  if (is_active_ || context_.holder.get_time() < next_attempt_time_) return;
+  const bool is_writing = context_.host.is_writing_snapshot();
+  // A snapshot that has to empty full buffers is never cancelled.
+  if (is_writing && (has_failed_state || context_.pipeline.get_id_store()->is_buffer_full())) return;
   if (has_failed_state) return replace_failed_state();
   if (!context_.pipeline.has_state()) return download_genesis_accounts();
-  if (const auto height = find_height_to_check()) return start_snapshot_check(*height);
-  const auto final_height = context_.host.find_final_height();
-  const Height executed_height = context_.pipeline.get_executed_height();
-  const bool is_replaying = final_height && *final_height > executed_height;
+  if (const auto height = find_height_to_check(); height && !is_writing) return start_snapshot_check(*height);
   if (std::exchange(observed_height_, executed_height) != executed_height || !is_replaying) {
     progress_time_ = context_.holder.get_time();
   }
   if (!is_replaying) {
-    link_halving_count_ = 0;
+    link_doubling_count_ = 0;
     slow_indexes_.clear();
+    download_durations_.clear();
     return;
   }
   if (is_replay_stalled()) replayed_height_ = 0;
@@ -179,9 +192,49 @@ void SnapshotSync::update() {
   const auto candidate = find_candidate(*final_height);
   const bool has_untried_candidate =
       candidate && (!candidate->peer_index || failure_counts_[*candidate->peer_index] == 0);
-  if (is_replay_stalled() && !has_untried_candidate && context_.holder.get_time() >= next_repair_time_)
+  if (is_replay_stalled() && !has_untried_candidate && !is_writing && context_.holder.get_time() >= next_repair_time_)
     return repair_snapshots();
   if (candidate) evaluate_candidate(*candidate);
+}
+
+// A download is taken to last as long as a load, which reads the same bytes. Replay continues meanwhile, and
+// check_download() corrects a wrong guess.
+bool SnapshotSync::is_replay_slower(Height height) const {
+  return replay_meter_.estimate_duration(height) > (2 * context_.host.get_load_duration()) + download_overhead;
+}
+
+void SnapshotSync::check_download() {
+  const SnapshotDownloader::Request* request = downloader_.get_request();
+  if (request == nullptr) return;
+  const Height height = request->header.height;
+  if (const auto duration = replay_meter_.estimate_duration(height);
+      skip_cause_ == SkipCause::slow_replay && duration && *duration < context_.host.get_load_duration()) {
+    return downloader_.cancel_download(
+        make_error("snapshot_obsolete", "replay reaches height {} sooner than a load", height));
+  }
+  const auto forecast = downloader_.get_forecast();
+  if (!forecast) return;
+  // Once more holders have been slow than can be faulty, the own link is the cause.
+  const bool tries_more = download_durations_.size() <= (context_.holder.peers.get_count() - 1) / 3;
+  for (const uint32_t index : context_.list_sources()) {
+    const auto known = download_durations_.find(index);
+    const Height offered_height = context_.holder.peers.get_status(index).snapshot_height;
+    if (index == request->peer_index || (known == download_durations_.end() && !tries_more) ||
+        (height != 0 && !can_skip_to(offered_height, context_.host.get_certified_height()))) {
+      continue;
+    }
+    const Duration other_duration = known == download_durations_.end() ? assumed_download_duration : known->second;
+    if (forecast->total_duration <= 2 * other_duration || forecast->remaining_duration <= other_duration / 4) continue;
+    download_durations_[request->peer_index] = forecast->total_duration;
+    return downloader_.cancel_download(
+        make_error("source_too_slow", "it would take {} s more", forecast->remaining_duration / 1s));
+  }
+}
+
+bool SnapshotSync::needs_bandwidth() const {
+  const auto forecast = downloader_.get_forecast();
+  return is_active_ && (link_doubling_count_ != 0 || !slow_indexes_.empty() ||
+                        (forecast && forecast->total_duration > assumed_download_duration));
 }
 
 void SnapshotSync::repair_snapshots() {
@@ -213,7 +266,7 @@ void SnapshotSync::replace_failed_state() {
     for (const Height height : local_heights_) {
       if (height > context_.pipeline.get_finalized_height()) mark_unreadable(height);
     }
-    replayed_height_ = 0;
+    replayed_height_ = short_replay_height_ = 0;
     finish_attempt(0s);
   };
   // The producer's update, which has called this, continues with the old state.
@@ -228,6 +281,7 @@ void SnapshotSync::download_genesis_accounts() {
   const std::set<uint32_t> sources = context_.list_sources();
   if (sources.empty()) return;
   is_active_ = true;
+  skip_cause_ = SkipCause::missing_blocks;
   download_snapshot(std::ranges::min(sources, {}, [&](uint32_t index) { return failure_counts_[index]; }),
                     context_.holder.chain->genesis_header);
 }
@@ -245,7 +299,8 @@ std::optional<SnapshotSync::Candidate> SnapshotSync::find_candidate(Height final
   std::optional<Candidate> best;
   for (uint32_t index = 0; index < context_.holder.peers.get_count(); ++index) {
     const Height height = context_.holder.peers.get_status(index).snapshot_height;
-    if (!context_.is_source(index) || height <= replayed_height_ || !can_skip_to(height, final_height)) continue;
+    if (!context_.is_source(index) || !can_skip_to(height, final_height)) continue;
+    if (height <= replayed_height_ && (height <= short_replay_height_ || !is_replay_slower(height))) continue;
     // The fewest failures, and then the highest snapshot.
     if (!best ||
         std::pair(failure_counts_[index], best->height) < std::pair(failure_counts_[*best->peer_index], height)) {
@@ -260,34 +315,58 @@ void SnapshotSync::evaluate_candidate(const Candidate& candidate) {
   const uint64_t account_count = context_.pipeline.get_executor().get_account_count();
   const std::shared_ptr<IdPageDirectory>& pages = context_.pipeline.get_id_store()->get_page_directory();
   const uint64_t record_count = account_count + (pages ? pages->get_file_size_total() / sizeof(IdEntry) : 0);
-  uint64_t cost_min =
-      transaction_count_min_ != 0 ? transaction_count_min_ : std::max(derived_transaction_count_min, record_count / 4);
-  if (is_replay_stalled()) cost_min = 0;
-  using Decision = Result<std::optional<BlockHeader>>;
+  const uint64_t cost_min = transaction_count_min_ != 0 ? transaction_count_min_ : derived_transaction_count_min;
+  SkipLimits limits{transaction_count_min_ != 0 ? cost_min : std::max(cost_min, record_count / 4)};
+  if (is_replay_stalled() || !candidate.peer_index) limits.missing_cost_min = 0;
+  const bool is_slow = is_replay_slower(candidate.height);
+  if (is_slow) limits.total_cost_min = cost_min;
   run_job(
       queue_,
-      [this, candidate, cost_min, executed_height = context_.pipeline.get_executed_height()]() -> Decision {
-        if (candidate.peer_index && !is_replay_costly(executed_height, candidate.height, cost_min)) return std::nullopt;
-        return context_.header_store.read_header(candidate.height);
+      [this, candidate, limits, executed_height = context_.pipeline.get_executed_height()] {
+        const SkipCause cause = find_skip_cause(executed_height, candidate.height, limits);
+        return std::pair(
+            cause, cause == SkipCause::none ? BlockHeader() : context_.header_store.read_header(candidate.height));
       },
-      [this, candidate](const Decision& header) {
+      [this, candidate, is_slow](const std::pair<SkipCause, Result<BlockHeader>>& decision) {
+        const auto& [cause, header] = decision;
         // A damaged header is being repaired.
         if (!header) return finish_attempt(retry_delay);
-        if (!*header) replayed_height_ = candidate.height;
-        if (!*header || candidate.height <= context_.pipeline.get_executed_height()) return finish_attempt(0s);
-        if (candidate.peer_index) return download_snapshot(*candidate.peer_index, **header);
-        load_snapshot(candidate, **header);
+        if (cause == SkipCause::none) {
+          replayed_height_ = std::max(replayed_height_, candidate.height);
+          if (is_slow) short_replay_height_ = std::max(short_replay_height_, candidate.height);
+          return finish_attempt(0s);
+        }
+        skip_cause_ = cause;
+        skip_to_snapshot(candidate, *header);
       });
 }
 
-bool SnapshotSync::is_replay_costly(Height first_height, Height last_height, uint64_t cost_min) const {
-  uint64_t cost = 0;
-  for (Height height = last_height; height > first_height && cost < cost_min; --height) {
-    const auto header = context_.header_store.read_header(height);
-    if (!header) return true;
-    if (!context_.block_store.has_block({height, header->ordering_id})) cost += estimate_replay_cost(*header);
+void SnapshotSync::skip_to_snapshot(const Candidate& candidate, const BlockHeader& header) {
+  if (candidate.height <= context_.pipeline.get_executed_height()) {
+    finish_attempt(0s);
+  } else if (context_.host.is_writing_snapshot()) {
+    context_.host.cancel_snapshot();
+    context_.holder.runtime.scheduler.schedule(cancellation_poll_interval,
+                                               [this, candidate, header] { skip_to_snapshot(candidate, header); });
+  } else if (candidate.peer_index) {
+    download_snapshot(*candidate.peer_index, header);
+  } else {
+    load_snapshot(candidate, header);
   }
-  return cost >= cost_min;
+}
+
+SnapshotSync::SkipCause SnapshotSync::find_skip_cause(Height first_height, Height last_height,
+                                                      const SkipLimits& limits) const {
+  uint64_t missing_cost = 0;
+  uint64_t total_cost = 0;
+  for (Height height = last_height; height > first_height && missing_cost < limits.missing_cost_min; --height) {
+    const auto header = context_.header_store.read_header(height);
+    if (!header) return SkipCause::missing_blocks;
+    if (!context_.block_store.has_block({height, header->ordering_id})) missing_cost += estimate_replay_cost(*header);
+    total_cost += estimate_replay_cost(*header);
+  }
+  if (missing_cost >= limits.missing_cost_min) return SkipCause::missing_blocks;
+  return total_cost >= limits.total_cost_min ? SkipCause::slow_replay : SkipCause::none;
 }
 
 void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& header) {
@@ -311,11 +390,11 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
     if (!is_disk_failure || oversized_download_count_ != 0) ++failure_counts_[peer_index];
     finish_attempt(is_disk_failure ? disk_retry_delay : retry_delay);
   };
-  const uint32_t halving_count =
-      std::max(std::min(failure_counts_[peer_index], rate_halving_count_max), link_halving_count_);
+  const uint32_t doubling_count =
+      std::max(std::min(failure_counts_[peer_index], peer_doubling_count_max), link_doubling_count_);
   downloader_.start_download({.peer_index = peer_index,
                               .header = header,
-                              .bytes_per_second_min = first_bytes_per_second_min >> halving_count,
+                              .chunk_timeout = first_chunk_timeout * (1 << doubling_count),
                               .oversized_download_count = oversized_download_count_,
                               .on_done = on_done});
 }
@@ -324,7 +403,7 @@ void SnapshotSync::record_timeout(uint32_t peer_index) {
   slow_indexes_.insert(peer_index);
   if (slow_indexes_.size() <= (context_.holder.peers.get_count() - 1) / 3) return;
   slow_indexes_.clear();
-  link_halving_count_ = std::min(link_halving_count_ + link_halving_step, link_halving_count_max);
+  link_doubling_count_ = std::min(link_doubling_count_ + link_doubling_step, link_doubling_count_max);
 }
 
 void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& header) {
@@ -346,7 +425,7 @@ void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& 
     if (!status && candidate.peer_index && status.error().code == "state_root_mismatch") {
       context_.ban_peer(*candidate.peer_index, status.error().message);
     }
-    replayed_height_ = 0;
+    replayed_height_ = short_replay_height_ = 0;
     finish_attempt(0s);
   });
 }

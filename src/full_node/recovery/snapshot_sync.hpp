@@ -4,6 +4,7 @@
 #include <set>
 
 #include "recovery/id_repair.hpp"
+#include "recovery/replay_meter.hpp"
 #include "recovery/snapshot_downloader.hpp"
 #include "runtime/node.hpp"
 
@@ -13,15 +14,15 @@ namespace proofledger {
 /// Replay goes on during a download, so holders that do not deliver can never make recovery slower than replay.
 class SnapshotSync {
  public:
-  /// A download must save the replay of `transaction_count_min` transactions that are not on the local disk; 0 derives
-  /// the number from the account count.
+  /// A download must save the replay of `transaction_count_min` transactions; 0 derives the number from the account
+  /// count. Those on the local disk count only if their replay is measured to be slower than a snapshot.
   SnapshotSync(RecoveryContext& context, uint64_t transaction_count_min);
 
   void update();
   /// Returns true while this object may use the snapshot directory.
   bool is_active() const { return is_active_; }
-  /// Returns true during a download after another one has timed out, so that replay should leave it the link.
-  bool needs_bandwidth() const { return is_active_ && (link_halving_count_ != 0 || !slow_indexes_.empty()); }
+  /// Returns true during a download that is slow, or follows a timeout, so that replay should leave it the link.
+  bool needs_bandwidth() const;
   /// Returns the height of the newest readable local snapshot that is not above the finalized height, or 0.
   Height get_served_height() const;
   /// Returns the height of the newest local snapshot that is not above `height_max`, or 0.
@@ -39,7 +40,19 @@ class SnapshotSync {
     std::optional<uint32_t> peer_index;
   };
 
+  /// The transactions, in units of estimate_replay_cost(), that a snapshot must skip.
+  struct SkipLimits {
+    uint64_t missing_cost_min = 0;
+    /// Also counts the stored blocks.
+    uint64_t total_cost_min = UINT64_MAX;
+  };
+  enum class SkipCause : uint8_t { none, missing_blocks, slow_replay };
+
   void refresh_local_heights();
+  /// Ends a download that replay or another holder would beat.
+  void check_download();
+  /// Returns true if the measured replay up to `height` takes longer than a download and a load.
+  bool is_replay_slower(Height height) const;
   std::optional<Height> find_height_to_check() const;
   /// Updates unverified_heights_ and unreadable_heights_ with the result of check_snapshot().
   void start_snapshot_check(Height height);
@@ -61,9 +74,10 @@ class SnapshotSync {
   bool can_skip_to(Height height, Height final_height) const;
   std::optional<Candidate> find_candidate(Height final_height) const;
   void evaluate_candidate(const Candidate& candidate);
-  /// Returns true if the blocks in (`first_height`, `last_height`] that are not stored cost `cost_min`, or one of their
-  /// headers is missing. Blocking.
-  bool is_replay_costly(Height first_height, Height last_height, uint64_t cost_min) const;
+  /// For the blocks in (`first_height`, `last_height`]. A missing header counts as enough missing blocks. Blocking.
+  SkipCause find_skip_cause(Height first_height, Height last_height, const SkipLimits& limits) const;
+  /// First cancels the snapshot that this holder is writing.
+  void skip_to_snapshot(const Candidate& candidate, const BlockHeader& header);
   void download_snapshot(uint32_t peer_index, const BlockHeader& header);
   void record_timeout(uint32_t peer_index);
   void load_snapshot(const Candidate& candidate, const BlockHeader& header);
@@ -86,16 +100,23 @@ class SnapshotSync {
   bool is_listing_ = false;
   /// The local snapshots that failed to load for a reason other than "io_error".
   std::set<Height> rejected_heights_;
-  /// No snapshot up to this height is worth a download.
+  /// No snapshot up to this height is worth a download, unless is_replay_slower() holds for it.
   Height replayed_height_ = 0;
+  /// None up to this height is worth one even then.
+  Height short_replay_height_ = 0;
+  ReplayMeter replay_meter_;
+  /// Why the last download was started.
+  SkipCause skip_cause_ = SkipCause::none;
   /// The executed height, and when it last changed or no final block was left to replay.
   Height observed_height_ = 0;
   TimePoint progress_time_ = context_.holder.get_time();
   /// For each holder, the number of its downloads that failed without proof of a lie.
   std::vector<uint32_t> failure_counts_;
-  /// How often the minimum rate is halved for all holders, and those that have missed the resulting rate.
-  uint32_t link_halving_count_ = 0;
+  /// How often the timeout of a chunk is doubled for all holders, and those that have missed the resulting timeout.
+  uint32_t link_doubling_count_ = 0;
   std::set<uint32_t> slow_indexes_;
+  /// By holder, the forecast duration of the last download that another holder replaced.
+  std::map<uint32_t, Duration> download_durations_;
   bool is_active_ = false;
   TimePoint next_attempt_time_ = TimePoint::min();
   uint64_t loaded_count_ = 0;

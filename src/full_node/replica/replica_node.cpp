@@ -26,8 +26,10 @@ Result<std::unique_ptr<LedgerNode>> ReplicaNode::create(const Runtime& runtime, 
   auto header_store = HeaderStore::open(runtime.file_system, directory / "headers", chain,
                                         ledger.consensus.header_segment_height_count);
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
+  const TimePoint load_start_time = runtime.scheduler.get_time();
   auto state = load_ledger_state(runtime, **epochs, ledger, **header_store, PageCheck::none);
   PROOFLEDGER_RETURN_IF_ERROR(state);
+  ledger.state_load_duration = runtime.scheduler.get_time() - load_start_time;
   runtime.logger.info("loaded the state of height {} from {}", state->header.height, directory.string());
   return std::make_unique<ReplicaNode>(
       runtime, chain, std::move(options),

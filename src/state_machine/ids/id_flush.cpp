@@ -40,7 +40,10 @@ std::vector<StoredBucket> IdFlush::write_buckets(uint64_t size_max) {
     written_buckets_.push_back({buckets[index].account_id, bucket, offset});
     buckets[index].page = {bucket->get_node(), file_number_, offset, bucket->bucket_entry_count};
   }
-  if (buckets.empty() && writer_) writer_->commit();
+  if (!buckets.empty()) return buckets;
+  // The pinned tries keep every node alive that later blocks have replaced.
+  tries_ = {};
+  if (writer_) writer_->commit();
   return buckets;
 }
 

@@ -41,7 +41,7 @@ class IdFlush {
   IdTries tries_;
   IdFlushPlan plan_;
   uint64_t file_number_;
-  IdBucketCursor cursor_;
+  PrefetchingBucketCursor cursor_;
   std::optional<IdPageWriter> writer_;
   std::vector<WrittenBucket> written_buckets_;
   bool is_adopted_ = false;

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/prefetch.hpp"
 #include "ids/id_page_file.hpp"
 #include "ids/stored_bucket.hpp"
 
@@ -21,13 +22,30 @@ size_t get_size_class(uint64_t size) {
 
 }  // namespace
 
-IdFlushPlan::IdFlushPlan(const IdTries& tries, const IdFlushLimits& limits) {
+IdBucketPtr PrefetchingBucketCursor::advance(const IdTries& tries) {
+  constexpr uint64_t prefetch_distance = 128;
+  const uint64_t end = std::min<uint64_t>(get_account_id() + prefetch_distance, UINT32_MAX);
+  for (prefetched_end_ = std::max<uint64_t>(prefetched_end_, get_account_id()); prefetched_end_ < end;
+       ++prefetched_end_) {
+    if (const IdNodePtr& root = tries.get_root(static_cast<AccountId>(prefetched_end_))) {
+      prefetch_bytes(root.get(), sizeof(IdBucket) + sizeof(IdEntry));
+    }
+  }
+  return cursor_.advance(tries);
+}
+
+IdFlushPlan::IdFlushPlan(const IdTries& tries, const IdFlushLimits& limits)
+    : keeps_inline_entries_(limits.keeps_inline_entries) {
   PriorityClasses classes;
-  for (IdBucketCursor cursor; const IdBucketPtr bucket = cursor.advance(tries);) {
-    const IdBucket::Storage storage = bucket->get_storage();
-    const uint64_t page_size = compute_id_page_size(bucket->bucket_entry_count);
+  for (PrefetchingBucketCursor cursor; const IdBucketPtr bucket = cursor.advance(tries);) {
     entry_count_ += bucket->bucket_entry_count;
     bucket_size_max_ += sizeof(StoredBucket);
+    if (is_inline(*bucket, bucket->get_page())) {
+      bucket_size_max_ += bucket->bucket_entry_count * sizeof(IdEntry);
+      continue;
+    }
+    const IdBucket::Storage storage = bucket->get_storage();
+    const uint64_t page_size = compute_id_page_size(bucket->bucket_entry_count);
     if (!storage.buffer.empty()) {
       PriorityClass& priority_class = classes.at(compute_priority(*bucket, storage.buffer.size()));
       priority_class.buffer_size += storage.buffer.size() * sizeof(IdEntry);
@@ -95,7 +113,7 @@ bool IdFlushPlan::select_bucket(const IdBucket& bucket, const IdBucket::Storage&
       return true;
     }
   }
-  if (storage.buffer.empty()) return false;
+  if (storage.buffer.empty() || is_inline(bucket, storage.page)) return false;
   const uint32_t priority = compute_priority(bucket, storage.buffer.size());
   if (priority != threshold_priority_) return priority > threshold_priority_;
   const uint64_t buffer_size = storage.buffer.size() * sizeof(IdEntry);

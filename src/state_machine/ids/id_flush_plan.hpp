@@ -4,6 +4,9 @@
 
 namespace proofledger {
 
+/// A bucket of at most this many entries holds them in its node, so a page would only add memory and a read.
+inline constexpr size_t inline_entry_count_max = IdBucket::get_delta_count_max(0);
+
 struct IdFlushLimits {
   /// The buffers that remain after a flush have at most this size.
   uint64_t buffer_size_max = 0;
@@ -11,6 +14,20 @@ struct IdFlushLimits {
   uint64_t compaction_size_min = uint64_t{256} << 20;
   /// Pages in a removed file are written again, because a snapshot cannot refer to them.
   bool replaces_removed_files = true;
+  /// A bucket of at most inline_entry_count_max entries gets no first page, and does not count as a buffer.
+  bool keeps_inline_entries = false;
+};
+
+/// An IdBucketCursor for tries that do not change. It prefetches the roots of the next accounts.
+class PrefetchingBucketCursor {
+ public:
+  IdBucketPtr advance(const IdTries& tries);
+  AccountId get_account_id() const { return cursor_.get_account_id(); }
+
+ private:
+  IdBucketCursor cursor_;
+  /// The roots of the accounts below this one have been prefetched.
+  uint64_t prefetched_end_ = 0;
 };
 
 /// Selects the buckets that a flush writes to a new page: those whose buffers are largest relative to their pages, and
@@ -51,10 +68,14 @@ class IdFlushPlan {
   static constexpr uint32_t priority_max = 32;
   using PriorityClasses = std::array<PriorityClass, priority_max + 1>;
 
+  bool is_inline(const IdBucket& bucket, const IdPage& page) const {
+    return keeps_inline_entries_ && !page.file && bucket.bucket_entry_count <= inline_entry_count_max;
+  }
   static uint32_t compute_priority(const IdBucket& bucket, size_t buffered_count);
   void plan_buffers(const PriorityClasses& classes, uint64_t buffer_size_max);
   void plan_compaction(const IdFlushLimits& limits);
 
+  bool keeps_inline_entries_;
   uint64_t entry_count_ = 0;
   bool exceeds_buffer_limit_ = false;
   uint64_t page_size_max_ = 0;

@@ -24,6 +24,26 @@ TEST_F(ReplayCostTest, ReplayAfterAPowerLossComputesOneRootForManyBlocks) {
   EXPECT_LT(*job_count, block_count / 2);
 }
 
+TEST(DueSnapshotTest, ShortReplayEndsBeforeASnapshotStarts) {
+  SimulatedCluster cluster({.settings = {.producer = {.snapshot_interval_transactions = 8000}}});
+  cluster.wait_until_ready();
+  ClusterMember& target = get_follower(cluster, 2);
+  target.skips_periodic_snapshots = true;
+  target.restart();
+  cluster.start_load({.transactions_per_second = 200});
+  cluster.run_for(25s);
+  cluster.finish();
+  const Height replayed_height = cluster.get_finalized_height();
+  target.skips_periodic_snapshots = false;
+  target.host.settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
+    return queue_name == "block-read" ? Duration(20ms) : duration;
+  };
+  target.restart();
+  cluster.wait_until("a snapshot is written", [&] { return target.get_number("snapshot_height") != 0; });
+  // A replay is taken to end 100 blocks below the final height.
+  EXPECT_GE(target.get_number("snapshot_height") + 100, replayed_height);
+}
+
 class ReplayBesideSnapshotsTest : public LoadedClusterTest {
  protected:
   ReplayBesideSnapshotsTest()
@@ -41,14 +61,13 @@ TEST_F(ReplayBesideSnapshotsTest, LongReplayOfStoredBlocksIsSkippedWithASnapshot
   const uint64_t skippable_block_count =
       cluster.get_leader().get_number("snapshot_height") - target.get_number("snapshot_height");
   ASSERT_GT(skippable_block_count, 300);
-  // The replay then takes about two seconds, in which the peers offer their snapshots.
+  // The replay then takes several seconds, in which the peers offer their snapshots.
   target.host.settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
-    return queue_name == "commit" ? Duration(2ms) : duration;
+    return queue_name == "block-read" ? Duration(20ms) : duration;
   };
   target.restart();
   cluster.wait_until("the producer serves", [&] { return target.get_status().is_serving(); });
-  const uint64_t sync_count = target.get_number("snapshot_syncs_total");
-  expect_known_failure("the replay of stored blocks counts as free", [&] { EXPECT_GT(sync_count, 0); });
+  EXPECT_GT(target.get_number("snapshot_syncs_total"), 0);
 }
 
 TEST_F(ReplayBesideSnapshotsTest, StatementOfNewBlocksDoesNotWaitForTheReplayOfAllHistory) {

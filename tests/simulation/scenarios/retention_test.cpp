@@ -131,6 +131,11 @@ TEST_F(RetentionTest, ErasedArchiveRestoresWhatProducersPruned) {
 
 TEST_F(RetentionTest, EmptyProducerSyncsWithoutFetchingPrunedBlocks) {
   wait_until_pruned(producer, 256);
+  // A producer that continues from an older snapshot retains the 32 blocks below it until its next pruning.
+  for (uint32_t index = 0; index < first_archive_index + 4; ++index) {
+    const ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    cluster.wait_until("the snapshot is recent", [&] { return holder.get_number("snapshot_height") >= 256 + 32; });
+  }
   const Height height = cluster.get_finalized_height();
   producer.restore_disk({});
   producer.restart();

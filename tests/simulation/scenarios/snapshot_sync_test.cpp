@@ -1,7 +1,6 @@
 #include "availability/messages.hpp"
 #include "recovery/messages.hpp"
 #include "simulation/scenarios/history_checks.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -92,6 +91,34 @@ TEST_F(SnapshotSyncTest, OldDiskDownloadsSnapshot) {
   target.restore_disk(backup);
   target.restart();
   wait_for_number("snapshot_syncs_total");
+  expect_recovery();
+}
+
+TEST_F(SnapshotSyncTest, DownloadCancelsTheOwnSnapshot) {
+  const auto delay_jobs = [](ClusterMember& member, std::string_view name, Duration delay) {
+    member.host.settings.adjust_job_duration = [=](std::string_view queue_name, Duration duration) {
+      return queue_name == name ? delay : duration;
+    };
+  };
+  SimulatedFileSystem& disk = target.host.get_file_system();
+  const auto is_writing = [&] { return disk.list_directory("/data/snapshots").back().ends_with(".tmp"); };
+  cluster.wait_until("the target writes no snapshot", [&] { return !is_writing(); });
+  delay_jobs(target, "snapshot", 2s);
+  cluster.wait_until("the target writes a snapshot", is_writing);
+  const Height own_height = std::stoull(disk.list_directory("/data/snapshots").back());
+  cluster.get_network().partition(
+      {&target.host}, {&cluster.get_leader().host, &get_follower(cluster, 1).host, &get_follower(cluster, 3).host});
+  target.host.pause();
+  cluster.run_for(30s);
+  for (const uint32_t offset : {0U, 1U, 3U}) delay_jobs(get_follower(cluster, offset), "block-serve", 200ms);
+  cluster.get_network().heal();
+  cluster.run_for(2s);
+  target.host.resume();
+  wait_for_number("snapshot_syncs_total");
+  EXPECT_THAT(list_snapshots(disk, "/data/snapshots"), testing::Not(testing::Contains(own_height)));
+  EXPECT_EQ(target.get_number("skipped_snapshots_total"), 0);
+  for (ClusterMember& member : cluster.get_members()) delay_jobs(member, "", 0s);
+  wait_for_number("snapshot_height", cluster.get_finalized_height());
   expect_recovery();
 }
 
@@ -306,28 +333,84 @@ TEST_F(SnapshotSyncTest, ProducerWithoutSpaceForSnapshotsReplaysAndRuns) {
   EXPECT_EQ(target.get_number("snapshot_syncs_total"), 0);
 }
 
-// The deadlines allow for a few slow chunks, so this snapshot has fifteen.
-TEST(SlowSnapshotTest, SteadyDownloadOnASlowLinkIsNotAbandoned) {
-  SimulatedCluster cluster(
-      {.settings = {.producer = {.snapshot_interval_transactions = 200, .snapshot_sync_transactions_min = 1}},
-       .account_count = 240'000});
-  cluster.wait_until_ready();
-  cluster.start_load();
-  cluster.run_for(3s);
-  cluster.finish();
-  ClusterMember& target = get_follower(cluster, 2);
-  for (const uint32_t offset : {0U, 1U, 3U}) {
-    ClusterMember& source = get_follower(cluster, offset);
-    cluster.get_network().set_link_settings(target.host, source.host, {.bytes_per_second = 1'000'000});
-    lose_first_block(source);
+/// The snapshots have thirteen chunks, and the target can only recover by a download.
+class SlowSnapshotTest : public testing::Test {
+ protected:
+  SlowSnapshotTest() {
+    cluster.wait_until_ready();
+    cluster.start_load();
+    cluster.run_for(3s);
+    cluster.finish();
+    target = &get_follower(cluster, 2);
+    for (const uint32_t offset : {0U, 1U, 3U}) {
+      ClusterMember& source = *sources.emplace_back(&get_follower(cluster, offset));
+      cluster.get_network().set_link_settings(target->host, source.host, {.bytes_per_second = 1'000'000});
+      lose_first_block(source);
+    }
+    target->restore_disk({});
   }
-  target.restore_disk({});
-  target.restart();
-  const auto count_failures = [&] { return target.get_number("snapshot_sync_failures_total"); };
-  cluster.wait_until("a download ends",
-                     [&] { return count_failures() + target.get_number("snapshot_syncs_total") > 0; });
-  ASSERT_GT(target.get_number("snapshot_downloaded_bytes_total"), 0);
-  expect_known_failure("a download must reach a minimum rate", [&] { EXPECT_EQ(count_failures(), 0); });
+
+  uint64_t count_failures() const { return target->get_number("snapshot_sync_failures_total"); }
+  uint64_t get_downloaded_size() const { return target->get_number("snapshot_downloaded_bytes_total"); }
+
+  void wait_for_download_end() {
+    cluster.wait_until("a download ends",
+                       [&] { return count_failures() + target->get_number("snapshot_syncs_total") > 0; });
+    ASSERT_GT(get_downloaded_size(), 0);
+  }
+
+  SimulatedCluster cluster{
+      {.settings = {.producer = {.snapshot_interval_transactions = 200, .snapshot_sync_transactions_min = 1}},
+       .account_count = 240'000}};
+  ClusterMember* target = nullptr;
+  std::vector<ClusterMember*> sources;
+};
+
+TEST_F(SlowSnapshotTest, SteadyDownloadOnASlowLinkIsNotAbandoned) {
+  target->restart();
+  wait_for_download_end();
+  EXPECT_EQ(count_failures(), 0);
+}
+
+TEST_F(SlowSnapshotTest, DownloadResumesAfterAnOutage) {
+  target->restart();
+  cluster.wait_until("most chunks have arrived", [&] { return get_downloaded_size() > 10'000'000; });
+  for (ClusterMember* source : sources) cluster.get_network().break_link(source->host, target->host);
+  cluster.get_network().partition({&target->host}, {&sources[0]->host, &sources[1]->host, &sources[2]->host});
+  cluster.run_for(6s);
+  cluster.get_network().heal();
+  wait_for_download_end();
+  EXPECT_EQ(count_failures(), 0);
+  EXPECT_LT(get_downloaded_size(), (240'000 * encode(Account()).size()) + transfer_chunk_size);
+}
+
+TEST_F(SlowSnapshotTest, PowerLossAfterAnyChunkLeavesNoUnusableFile) {
+  for (uint64_t chunk_count = 1; target->restart(), target->get_number("executed_height") == 0; ++chunk_count) {
+    cluster.wait_until("the next chunk has arrived", [&] {
+      return get_downloaded_size() >= chunk_count * transfer_chunk_size ||
+             target->get_number("snapshot_syncs_total") != 0;
+    });
+    ASSERT_EQ(count_failures(), 0);
+    target->host.lose_power();
+  }
+  EXPECT_THAT(target->host.get_file_system().list_directory("/data/snapshots"),
+              testing::ElementsAre(testing::EndsWith(".snapshot")));
+}
+
+TEST_F(SlowSnapshotTest, SourceThatTricklesIsReplaced) {
+  // Each chunk arrives before its timeout.
+  sources[0]->host.settings.adjust_job_duration = [delay = std::make_shared<Duration>(700ms)](
+                                                      std::string_view queue_name, Duration duration) {
+    return queue_name == "snapshot-serve" ? *delay = *delay * 3 / 2 : duration;
+  };
+  cluster.get_network().partition({&target->host}, {&sources[1]->host, &sources[2]->host});
+  target->restart();
+  cluster.run_for(15s);
+  ASSERT_GT(get_downloaded_size(), 0);
+  ASSERT_EQ(count_failures(), 0);
+  cluster.get_network().heal();
+  cluster.wait_until("a snapshot is loaded", [&] { return target->get_number("snapshot_syncs_total") != 0; }, 90s);
+  EXPECT_EQ(count_failures(), 1);
 }
 
 }  // namespace

@@ -59,8 +59,7 @@ TEST_F(ImportedIdsTest, ImportedIdsCountTowardsTheNextSnapshot) {
     wait_until_applied(submit_attempt(importer, {replace_payment_number({}, id_count)}, operation));
   }
   cluster.run_for(5s);
-  const uint64_t page_size = cluster.get_leader().get_number("id_page_bytes");
-  expect_known_failure("the snapshot interval counts an import as one transaction", [&] { EXPECT_GT(page_size, 0); });
+  EXPECT_GT(cluster.get_leader().get_number("id_page_bytes"), 0);
 }
 
 class ExpiryBurstTest : public TransactionWeightTest {
