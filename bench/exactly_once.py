@@ -212,7 +212,8 @@ class Scenario:
                 self.run_command("restore", self.directory / node["name"], "--node", node["name"])
         self.restore_time = time.monotonic()
         self.run_command("cluster", "up", "--no-wait")
-        self.lock_height = self.run_command("cluster", "recover", "--accept", "witnesses_missing")["lock_height"]
+        recovery = self.run_command("cluster", "recover", "--accept", "witnesses_missing", "--allow-payments")
+        self.lock_height = recovery["lock_height"]
 
     def inject_faults(self) -> None:
         for threshold, inject_fault in ((0.05, self.kill_leader), (0.15, self.erase_producer), (0.25, self.kill_payout),

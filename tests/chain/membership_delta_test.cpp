@@ -19,7 +19,7 @@ class MembershipDeltaTest : public testing::Test {
   }
 
   std::string verify_change(const MembershipChange& change) const {
-    return get_error_code(verify_governance_signatures(chain.get_context().chain_id, membership, change));
+    return get_error_code(verify_governance_signatures(chain.get_context().chain_id, membership, change, 0));
   }
 
   const TestChain chain{{.producer_count = 5, .validator_count = 7, .governance_key_count = 3}};
@@ -217,7 +217,7 @@ TEST_F(MembershipDeltaTest, NeedsThresholdOfDistinctGovernanceKeys) {
 TEST_F(MembershipDeltaTest, SignaturesBindChainEpochAndDelta) {
   const MembershipChange change = chain.make_membership_change({.validators = {{0, {}}}});
   ASSERT_EQ(verify_change(change), "ok");
-  EXPECT_FALSE(verify_governance_signatures(make_test_hash(1), membership, change));
+  EXPECT_FALSE(verify_governance_signatures(make_test_hash(1), membership, change, 0));
   EXPECT_EQ(verify_change({{.validators = {{1, {}}}}, change.signatures}), "governance_unauthorized");
   ASSERT_EQ(apply_delta({}), "ok");
   EXPECT_EQ(verify_change(change), "epoch_mismatch");

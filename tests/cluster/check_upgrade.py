@@ -228,7 +228,8 @@ class UpgradeCheck(ClusterTestCase):
     def restore_old_backup(self):
         for node in self.cluster.list_nodes():
             self.replace_disk(node["name"], has_backup=node["role"] in ("producer", "archive"))
-        self.cluster.run_command("cluster", "recover", accept="witnesses_missing", placeholder_count=0)
+        self.cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing",
+                                 placeholder_count=0)
         self.old_height = self.backup_height
         self.old_entries = [entry for entry in self.old_entries if entry[0]["height"] <= self.backup_height]
 

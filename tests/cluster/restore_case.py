@@ -48,4 +48,5 @@ class RestoreTestCase(ClusterTestCase):
         return survivor
 
     def recover_cluster(self, **options):
-        return self.cluster.run_command("cluster", "recover", accept="witnesses_missing", **options)
+        return self.cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing",
+                                        **options)

@@ -73,14 +73,16 @@ class ConflictingReplicasTestCase(RestoreTestCase):
         """Asserts that the recovery is refused, with the last header of the replica `name` as the one given up."""
         height = self.cluster.fetch_node_status(name)["stored_header_height"]
         header = send_http_request(f"{self.cluster.get_node(name)['url']}/v1/blocks/{height}?allow_stale=true")[1]
-        result = self.cluster.start_command("cluster", "recover", accept="witnesses_missing", survey_seconds=8,
+        result = self.cluster.start_command("cluster", "recover", allow_payments=True, accept="witnesses_missing",
+                                            survey_seconds=8,
                                             **options).wait_for_result()
         self.assertFalse(result["ok"])
         self.assertIn("replica_conflict", str(result))
         self.assertIn(f"gives up the chain to header {header['header_hash']} at height {height}", str(result))
 
     def assert_recovery_keeps_payment(self, payment, **options):
-        self.cluster.run_command("cluster", "recover", accept="witnesses_missing,replica_conflict", **options)
+        self.cluster.run_command("cluster", "recover", allow_payments=True,
+                                 accept="witnesses_missing,replica_conflict", **options)
         for node in self.cluster.list_nodes("producer"):
             self.cluster.wait_until_ready(node["name"])
             self.assertEqual(send_http_request(node["url"] + format_payment_path(payment))[1]["status"], "final")

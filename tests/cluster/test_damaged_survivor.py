@@ -74,7 +74,7 @@ class DamagedSurvivorTest(RestoreTestCase):
         self.restore_all_but_survivor().with_suffix(".certificates").unlink()
         (self.get_data_directory(SURVIVOR) / "blocks/final-certificate").unlink()
         # Whether the lock commits the payment depends on when its block was proven.
-        output = self.cluster.start_command("cluster", "recover", accept="witnesses_missing",
+        output = self.cluster.start_command("cluster", "recover", allow_payments=True, accept="witnesses_missing",
                                             survey_seconds=20).wait_for_result()
         if "error" in output:
             self.assert_error(output, "recovery_outdated", SURVIVOR)

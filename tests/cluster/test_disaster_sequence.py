@@ -87,7 +87,7 @@ class DisasterSequenceTest(FailureTestCase):
             shutil.rmtree(node["data_directory"])
         for name, backup in backups.items():
             cluster.run_command("restore", backup, node=name)
-        cluster.run_command("cluster", "recover", accept="witnesses_missing", survey_seconds=200)
+        cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing", survey_seconds=200)
         self.wait_for_receipts()
 
     def assert_serves_all_receipts(self, name):

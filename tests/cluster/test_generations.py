@@ -85,7 +85,8 @@ class GenerationTest(RestoreTestCase):
     def test_payment_inside_an_abandoned_fork_credits_no_other_owner(self):
         alice = self.restore_abandoned_fork(node["name"] for node in self.cluster.list_nodes("producer"))
         self.assert_error(self.recover_cluster(survey_seconds=5, expected_exit_code=1), "recipient_uncertain")
-        recovery = self.cluster.run_command("cluster", "recover", accept="witnesses_missing,recipient_uncertain")
+        recovery = self.cluster.run_command("cluster", "recover", allow_payments=True,
+                                            accept="witnesses_missing,recipient_uncertain")
         self.assertEqual(recovery["lock_height"], int(self.fork_payment["height"]) - 1)
         withdrawal = self.cluster.transfer(alice["wallet"], 1, "3.00", key_file=self.get_path("bob.key"),
                                            expected_exit_code=1)
@@ -170,7 +171,7 @@ class GenerationTest(RestoreTestCase):
         wait_until("the load has begun", lambda: get_transfer_count() > initial_count)
         load.process.send_signal(signal.SIGSTOP)
         try:
-            self.cluster.run_command("cluster", "recover", declare_loss=True, placeholder_count=10)
+            self.cluster.run_command("cluster", "recover", allow_payments=True, declare_loss=True, placeholder_count=10)
         finally:
             load.process.send_signal(signal.SIGCONT)
         report = load.wait_for_result()

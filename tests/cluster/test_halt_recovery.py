@@ -105,7 +105,7 @@ class HaltRecoveryTest(ClusterTestCase):
         self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost", "cluster recover")
         refusal = cluster.run_command("cluster", "recover", survey_seconds=1, expected_exit_code=1)
         self.assertIn("witnesses_missing", refusal["error"]["message"])
-        cluster.run_command("cluster", "recover", accept="witnesses_missing", receipt=receipt)
+        cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing", receipt=receipt)
         self.assertEqual(cluster.export_balances(), balances)
         self.assertEqual(self.assert_payment_applies(cluster, nonce=500)["height"], payment["height"])
         later_receipt = self.get_path("later.json")

@@ -17,7 +17,7 @@ class StoredImportTest(ClusterTestCase):
             archive.extractall(self.workspace.directory)
         self.cluster = self.workspace.add_cluster()
         # An extracted voting record counts as a copy.
-        self.cluster.run_command("cluster", "recover", accept="witnesses_missing")
+        self.cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing")
         self.cluster.start()
         self.stored_balances = json.loads((self.cluster.directory / "expected.json").read_text())["balances"]
 

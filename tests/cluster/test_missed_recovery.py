@@ -32,7 +32,8 @@ class MissedRecoveryTestCase(ClusterTestCase):
             if node["role"] == "producer":
                 cluster.run_command("restore", backup, node=node["name"])
         self.restart_other_nodes()
-        cluster.run_command("cluster", "recover", accept=["witnesses_missing", "nodes_missing"], survey_seconds=5,
+        cluster.run_command("cluster", "recover", allow_payments=True, accept=["witnesses_missing", "nodes_missing"],
+                            survey_seconds=5,
                             status_urls=[node["url"] for node in self.other_nodes if node["role"] != "prover"])
 
     def create_backup(self, path):

@@ -23,7 +23,7 @@ class ObjectHeadTest(ObjectStoreTestCase):
         old_store.kill()
 
         # This generation loses no block.
-        self.cluster.run_command("cluster", "recover", declare_loss=True, placeholder_count=0)
+        self.cluster.run_command("cluster", "recover", allow_payments=True, declare_loss=True, placeholder_count=0)
         wait_until("the generation has started", lambda: self.get_number("producer-0", "generation"))
         proxy = ThrottlingProxy(new_store)
         self.addCleanup(proxy.close)

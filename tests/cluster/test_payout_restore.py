@@ -48,7 +48,7 @@ class PayoutRestoreTest(ClusterTestCase):
         for name, path in backups.items():
             cluster.run_command("restore", path, node=name)
         cluster.start(no_wait=True)
-        cluster.run_command("cluster", "recover", accept="witnesses_missing", survey_seconds=5)
+        cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing", survey_seconds=5)
 
     def suspend_through_restore(self, send_lost_transactions=lambda: None):
         """Returns a run under SIGSTOP. The restore has lost its rows and the effects of `send_lost_transactions`."""

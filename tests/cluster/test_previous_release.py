@@ -90,7 +90,7 @@ class PreviousReleaseTest(UpgradeTestCase):
         self.assert_history_continues()
         self.assertEqual(self.get_active_release(), RELEASE)
 
-    def test_backup_is_restored_without_the_previous_programs(self):
+    def restore_previous_backup(self):
         self.start_previous_cluster(validators=4, provers=1)
         cluster, backup = self.cluster, self.get_path("backup")
         wait_until("producer-0 has the payment",
@@ -102,5 +102,35 @@ class PreviousReleaseTest(UpgradeTestCase):
             shutil.rmtree(node["data_directory"])
             if node["role"] == "producer":
                 cluster.run_command("restore", backup, node=node["name"])
-        cluster.run_command("cluster", "recover", accept="witnesses_missing", placeholder_count=0)
+
+    def recover_cluster(self):
+        return self.cluster.run_command("cluster", "recover", accept="witnesses_missing", placeholder_count=0)
+
+    def test_backup_is_restored_without_the_previous_programs(self):
+        self.restore_previous_backup()
+        cluster = self.cluster
+        self.assertTrue(self.recover_cluster()["generation"]["suspends_payments"])
+        with use_previous_programs():
+            waiting_transfer = cluster.start_command("transfer", "--from", 3, to=2, amount="1.00", timeout=280)
+        self.assert_error(cluster.run_command("registry", "apply", resume_payments=True, expected_exit_code=1),
+                          "release_invalid", f"Activate release {RELEASE} first")
+        self.wait_until_reported(self.list_names(None), RELEASE)
+        self.apply_change(activate_release=RELEASE)
+        self.assertIsNone(waiting_transfer.process.poll())
+        cluster.run_command("registry", "apply", resume_payments=True)
+        self.assertEqual(waiting_transfer.wait_for_json()["outcome"], "applied")
+        self.wait_until_running(self.list_names(None), RELEASE)
+        self.assert_history_continues()
+
+    def test_command_recovers_the_previous_programs_and_then_activates_its_release(self):
+        self.restore_previous_backup()
+        cluster, names = self.cluster, self.list_names(None)
+        self.install_release(names, PREVIOUS_RELEASE, PREVIOUS_BIN_DIRECTORY)
+        self.assertFalse(self.recover_cluster()["generation"]["suspends_payments"])
+        self.wait_until_running(names, PREVIOUS_RELEASE)
+        cluster.run_command("registry", "apply", add_compliance_authority=7)
+        self.install_until_reported(RELEASE, directory=BIN_DIRECTORY)
+        self.apply_change(activate_release=RELEASE)
+        self.wait_until_running(names, RELEASE)
+        cluster.run_command("registry", "apply", add_compliance_authority=8)
         self.assert_history_continues()

@@ -28,7 +28,7 @@ class ReceiptConfirmationTest(ClusterTestCase):
         for name in names:
             cluster.run_command("restore", self.get_path(name), node=name)
         cluster.start(no_wait=True)
-        cluster.run_command("cluster", "recover", accept="witnesses_missing", survey_seconds=5)
+        cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing", survey_seconds=5)
 
         self.assertEqual(self.assert_payment_applies(cluster, idempotency_key="kept"), kept)
         self.assertTrue(cluster.verify_receipt(kept_file, online=True)["is_block_confirmed"])

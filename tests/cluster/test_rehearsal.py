@@ -27,7 +27,7 @@ class RehearsalTest(ClusterTestCase):
         def find_complete_draft():
             self.recovery_file.unlink(missing_ok=True)
             draft = copy.start_command("recovery", "draft", self.recovery_file, key_file=key_file,
-                                       highest_wallet_id=1000, survey_seconds=1).wait_for_result()
+                                       highest_wallet_id=1000, allow_payments=True, survey_seconds=1).wait_for_result()
             codes = [warning["code"] for warning in draft.get("warnings", [])]
             return draft if codes == ["witnesses_missing"] else None
 

@@ -26,7 +26,7 @@ class ReplacedProducersTest(ClusterTestCase):
         cluster.stop()
         for name in ("validator-0", "validator-1"):
             shutil.rmtree(cluster.get_node(name)["data_directory"])
-        cluster.run_command("cluster", "recover", accept="witnesses_missing", survey_seconds=200)
+        cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing", survey_seconds=200)
         self.assert_payment_applies(cluster)
         self.assert_audit_passes(cluster)
 

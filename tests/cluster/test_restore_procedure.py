@@ -1,8 +1,6 @@
 """Follows "Restoring a whole cluster" of docs/operate/backup.md, after changes of authority that the backup lacks."""
 
-import re
 import shutil
-from pathlib import Path
 
 from harness import run_command, wait_until
 from known_failure import expect_known_failure
@@ -34,9 +32,9 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
     def pay(self, sender, **options):
         return self.send("transfer", "--from", sender, to=2, amount="1.00", **options)
 
-    def rotate_key(self, old_name, new_name, **options):
+    def rotate_key(self, old_name, new_name):
         self.cluster.run_command("key", "rotate", wallet=ROTATED, key_file=self.get_path(old_name),
-                                 new_key_file=self.get_path(new_name), **options)
+                                 new_key_file=self.get_path(new_name))
 
     def prepare_wallets(self):
         run = self.cluster.run_command
@@ -54,10 +52,8 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         wait_until("producer-0 has the reservation",
                    lambda: self.cluster.fetch_node_status("producer-0")["finalized_height"] >= int(height))
 
-    def apply_changes(self, **options):
-        def run(*arguments, **more_options):
-            self.cluster.run_command(*arguments, **more_options, **options)
-
+    def apply_changes(self):
+        run = self.cluster.run_command
         run("wallet", "freeze", wallet=FROZEN, authority=AUTHORITY)
         run("wallet", "signers", "set", wallet=HOT, threshold=1, signer=self.keys["alice"],
             key_file=self.get_path("alice"))
@@ -85,10 +81,6 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         return [self.get_status_code("/v1/accounts/7", token_file, node["name"])
                 for node in self.cluster.list_nodes("producer")]
 
-    def get_holder_token_file(self):
-        config_file = Path(self.cluster.get_node("replica-0")["config_file"])
-        return config_file.parent / re.search(r"holder_token_file = '(.*)'", config_file.read_text())[1]
-
     def test_restore_locks_no_funds_and_revives_no_authority(self):
         self.prepare_wallets()
         revoked_token, revoked_id = self.issue_token("revoked", accounts=7)
@@ -105,29 +97,17 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
 
         self.cluster.stop()
         self.restore_holders()
-        operator_token = self.get_path("operator.token")
-        run_command("token", "issue", registry=self.get_path("restore-tokens.json"), accounts="0-99",
-                    output=operator_token)
-        self.get_holder_token_file().rename(self.get_path("holder.token"))
-        run_command("token", "issue", registry=self.get_path("restore-tokens.json"), accounts="0-4294967295",
-                    output=self.get_holder_token_file())
-        self.install_registry("restore-tokens.json")
+        self.install_registry("old-tokens.json")
         for node in self.cluster.list_nodes("producer"):
             (self.get_data_directory(node["name"]) / "latest-tokens.json").unlink(missing_ok=True)
         refusal = self.cluster.start_command("cluster", "recover", accept="witnesses_missing",
                                              governance_key_file=self.get_path("governance")).wait_for_result()
         if not refusal["ok"]:
             self.assert_error(refusal, "survey_unauthorized", "of epoch 0")
-            self.recover_cluster()
+            self.cluster.run_command("cluster", "recover", accept="witnesses_missing")
         with expect_known_failure("a recovery needs the keys of its backup's epoch, although they were retired since"):
             self.assertTrue(refusal["ok"])
 
-        wait_until("the holders serve the operator", lambda: self.list_status_codes(operator_token) == [200] * 4)
-        self.assertEqual(self.list_status_codes(self.client_token), [401] * 4)
-        self.apply_changes(token_file=operator_token)
-        self.rotate_key("third", "third", token_file=operator_token)
-
-        self.install_registry("old-tokens.json")
         wait_until("the holders admit clients", lambda: self.list_status_codes(self.client_token) == [200] * 4)
         status_codes = self.list_status_codes(revoked_token)
         with expect_known_failure("nodes that all have an outdated registry accept a revoked token"):
@@ -135,11 +115,19 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         self.install_registry("latest-tokens.json")
         self.cluster.run_command("token", "publish")
         wait_until("the holders have the revocation", lambda: self.list_status_codes(revoked_token) == [401] * 4)
-        self.get_path("holder.token").replace(self.get_holder_token_file())
-        self.cluster.restart_node("replica-0")
+
+        self.assertEqual(self.pay(FROZEN, timeout=2), "timeout")
+        findings = self.cluster.run_command("diagnose", expected_exit_code=1)["findings"]
+        self.assertIn("payments_suspended", [finding["code"] for finding in findings])
+        self.assertEqual(self.send("membership", "submit", self.get_path("change.json"), "--from", 9),
+                         "change_outdated")
+        self.apply_changes()
+        self.rotate_key("third", "third")
+        self.assertNotIn("payments_suspended", self.cluster.run_command("registry", "apply", resume_payments=True))
         wait_until("the replica serves clients",
                    lambda: self.get_status_code("/v1/accounts/7", self.client_token, "replica-0") == 200)
 
+        self.assertEqual(self.cluster.run_command("wallet", "balance", wallet=FROZEN)["final_balance"], "1000000.00")
         self.assertEqual(self.pay(PAYER, idempotency_key="paid in cash"), "cancelled")
         self.assertNotEqual(self.send("reservation", "capture", "--from", PAYER, reservation="withdrawn order"),
                             "applied")

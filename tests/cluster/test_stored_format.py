@@ -45,7 +45,7 @@ class StoredFormatTest(CurrencyCase):
         # From version 0.2.0 on, a validator detects that an extracted voting record is a copy.
         has_copied_records = any(cluster.directory.rglob("voting-sequence"))
         if has_copied_records:
-            cluster.run_command("cluster", "recover", accept="witnesses_missing")
+            cluster.run_command("cluster", "recover", accept="witnesses_missing", allow_payments=True)
         cluster.start()
         self.assertEqual(cluster.transfer(**PAYMENT)["height"], expected["payment_height"])
         balances = {int(wallet): balance for wallet, balance in expected["balances"].items()}

@@ -29,7 +29,7 @@ class SurvivingProverTest(RestoreTestCase):
 
     def try_recovery(self, **options):
         # A hand-over shortly before the survey's end leaves few reports. That warning must not be the only obstacle.
-        return self.cluster.start_command("cluster", "recover", survey_seconds=5,
+        return self.cluster.start_command("cluster", "recover", allow_payments=True, survey_seconds=5,
                                           accept="witnesses_missing,nodes_missing,quorum_missing",
                                           **options).wait_for_result()
 

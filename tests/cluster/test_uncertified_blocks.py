@@ -83,6 +83,7 @@ class UncertifiedBlockTest(RestoreTestCase):
         self.assertEqual(draft["generation"]["kept_chain"]["holders"], ["producer-3"])
         self.assertEqual(dropped_chain["holders"], ["producer-1"])
         self.assertIn(dropped_chain["ordering_id"], str(draft["warnings"]))
-        recovery = self.cluster.run_command("cluster", "recover", accept="witnesses_missing,blocks_conflict",
+        recovery = self.cluster.run_command("cluster", "recover", allow_payments=True,
+                                            accept="witnesses_missing,blocks_conflict",
                                             keep_block=dropped_chain["ordering_id"])
         self.assert_payment_is_kept(recovery, height)

@@ -51,7 +51,8 @@ class UnfinalizedTailTest(RestoreTestCase):
         self.assertEqual(credit.wait_for_json()["outcome"], "applied")
         self.cluster.stop()
         self.restore_holders()
-        self.cluster.run_command("cluster", "recover", accept="witnesses_missing,recipient_uncertain")
+        self.cluster.run_command("cluster", "recover", allow_payments=True,
+                                 accept="witnesses_missing,recipient_uncertain")
 
         balance = self.cluster.run_command("wallet", "balance", wallet=NEW_WALLET)["final_balance"]
         with expect_known_failure("a recovery drops a stored final payment to a wallet with an uncertified opening"):

@@ -190,7 +190,8 @@ class VotingRecordTest(ClusterTestCase):
         self.assertIn(f"at height {height}, where producer-0 has header {own_block['header_hash']}", finding["message"])
         self.assertTrue((cluster.directory / "data/producer-0/evidence/conflicting-finality").exists())
 
-        self.assertEqual(cluster.run_command("cluster", "recover", declare_loss=True)["generation"]["lock_height"], 0)
+        self.assertEqual(cluster.run_command("cluster", "recover", allow_payments=True,
+                                             declare_loss=True)["generation"]["lock_height"], 0)
         wait_until("the alert has cleared", lambda: cluster.fetch_node_status("producer-0")["conflict_height"] == 0)
         self.assert_payment_applies(cluster)
         self.assert_audit_passes(cluster)

@@ -38,7 +38,7 @@ bool run_transaction(const Transaction& transaction) {
   const MembershipChange* change = find_membership_change(transaction);
   if (change == nullptr) return false;
   const ChainContext& chain = get_test_chain().get_context();
-  std::ignore = verify_governance_signatures(chain.chain_id, chain.membership, *change);
+  std::ignore = verify_governance_signatures(chain.chain_id, chain.membership, *change, 0);
   if (!apply_membership_delta(chain.membership, change->delta)) return false;
   const auto next = verify_handover(chain, get_test_chain().make_handover(chain.genesis_header, change->delta));
   PROOFLEDGER_ASSERT(next && !(*next)->leader_candidates.empty(), "a valid delta leads to no usable epoch");

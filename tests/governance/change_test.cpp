@@ -176,7 +176,7 @@ TEST_F(ChangeTest, SignaturesMergeInAnyOrderAndCoverTheDelta) {
   ASSERT_TRUE(copy.add_signature(make_test_governance_key(2)));
   ASSERT_TRUE(copy.add_signature(make_test_governance_key(0)));
   ASSERT_TRUE(draft.merge_signatures(copy));
-  EXPECT_TRUE(verify_governance_signatures(draft.file.chain_id, draft.chain->membership, draft.file.change));
+  EXPECT_TRUE(draft.verify_signatures());
   EXPECT_EQ(draft.merge_signatures(draft_edit({.removals = {"prover-0"}}).value()).error().code,
             ErrorCode("change_mismatch"));
 

@@ -8,6 +8,8 @@ namespace proofledger {
 /// Signs with keys that the test names by their index in make_test_wallet_key(). A block's timestamp is its height.
 class ControlFixture : public IdFixture {
  protected:
+  using IdFixture::IdFixture;
+
   static constexpr AccountId compliance_authority = 3;
 
   static PublicKey get_key(uint32_t key_index) { return make_test_wallet_key(key_index).get_public_key(); }
@@ -70,8 +72,9 @@ class ControlFixture : public IdFixture {
     return std::get<Outcome>(ledger.executor->execute_block(std::make_shared<Block>(block))->results.results.front());
   }
 
-  void start_generation(uint64_t number) {
-    StartGeneration operation{.start = {{number, 1, make_test_hash(1)}}};
+  void start_generation(uint64_t number, bool suspends_payments = false) {
+    StartGeneration operation{
+        .start = {.generation = {number, 1, make_test_hash(1)}, .suspends_payments = suspends_payments}};
     const Hash claim = hash_governance_claim(chain.chain_id, operation.start);
     for (const uint32_t index : {0U, 1U})
       operation.signatures.push_back({index, make_test_governance_key(index).sign(claim.bytes)});

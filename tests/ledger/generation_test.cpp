@@ -54,7 +54,9 @@ TEST_F(GenerationTest, PlaceholderIsNeitherPaidNorFound) {
 
 TEST_F(GenerationTest, RetiredAccountPaysAndIsNeverPaid) {
   ASSERT_EQ(execute(0, Issue{.recipient = 5, .amount = 9}), "applied");
+  ledger.certified_account_count = 5;
   execute(sign_start({.generation = {.number = 7, .first_retired_account = 5, .retired_account_count = UINT32_MAX}}));
+  ledger.certified_account_count = UINT32_MAX;
   EXPECT_EQ(ledger.executor->get_executed_registry().generations.back().retired_account_count, 1U);
   execute(sign_start(8, 0));
   EXPECT_EQ(execute(5, Transfer{4, 3}), "applied");
@@ -65,6 +67,33 @@ TEST_F(GenerationTest, RetiredAccountPaysAndIsNeverPaid) {
   EXPECT_EQ(get_balance(5), 6U);
   ASSERT_EQ(execute(0, OpenAccount{make_test_wallet_key(6).get_public_key(), peso}), "applied");
   EXPECT_EQ(execute(5, Transfer{6, 6}), "applied");
+}
+
+TEST_F(GenerationTest, StartRetiresNoCertifiedAccount) {
+  ledger.certified_account_count = 5;
+  execute(sign_start({.generation = {.number = 7, .first_retired_account = 4, .retired_account_count = UINT32_MAX}}));
+  ledger.certified_account_count = UINT32_MAX;
+  EXPECT_EQ(execute(0, Issue{.recipient = 4, .amount = 1}), "applied");
+  EXPECT_EQ(execute(0, Issue{.recipient = 5, .amount = 1}), "unknown_recipient");
+}
+
+TEST_F(GenerationTest, ExtendedStartNeedsRulesVersion4) {
+  const GenerationStart start{.generation = {.number = 7}, .holder_process_ids = {make_test_hash(1)}};
+  struct UnextendedStart {
+    Generation generation;
+    uint32_t placeholder_count = 0;
+    BlockKey kept_tip;
+    Height trusted_height = 0;
+  };
+  const Transaction transaction = sign_start(start);
+  EXPECT_EQ(decode<GenerationStart>(encode(start)), start);
+  EXPECT_EQ(encode(GenerationStart{.generation = start.generation}), encode(UnextendedStart{start.generation}));
+  const TransitionContext context{.account_count = 6, .chain_id = chain.chain_id, .membership = &chain.membership};
+  for (const RulesVersion version : {RulesVersion::version_3, RulesVersion::version_4}) {
+    const BlockDescriptor descriptor{.transaction_count = 1, .rules_version = version};
+    EXPECT_EQ(evaluate_generation_start(descriptor, {&transaction, 1}, context, {}) != nullptr,
+              version == RulesVersion::version_4);
+  }
 }
 
 TEST_F(GenerationTest, StartRetiresNoAccountThatIsOpenedAfterIt) {

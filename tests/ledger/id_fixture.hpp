@@ -7,6 +7,8 @@ namespace proofledger {
 /// In addition to the RegistryFixture, wallets 0 to 2 have enabled ids. Wallet 3 is a legacy wallet.
 class IdFixture : public RegistryFixture {
  protected:
+  using RegistryFixture::RegistryFixture;
+
   static constexpr AccountId legacy_wallet = 3;
   static constexpr Transfer payment{.recipient = 2, .amount = 10};
   static constexpr Transfer overdraft{.recipient = 2, .amount = amount_max};

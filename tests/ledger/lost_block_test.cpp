@@ -1,4 +1,4 @@
-// Open bugs in which a restore does damage beyond the transactions of the blocks that it loses.
+// A restore must do no damage beyond the transactions of the blocks that it loses.
 
 #include "ledger/control_fixture.hpp"
 #include "ledger/reservation_rules.hpp"
@@ -9,6 +9,8 @@ namespace {
 
 class LostBlockTest : public ControlFixture {
  protected:
+  explicit LostBlockTest(ReleaseNumber release = {0, 4}) : ControlFixture(release) {}
+
   void SetUp() override {
     ControlFixture::SetUp();
     create_backup();
@@ -16,13 +18,24 @@ class LostBlockTest : public ControlFixture {
 
   void create_backup() { backup_height = ledger.executor->get_executed_height(); }
 
-  void restore_backup() {
+  void restore_backup(uint64_t generation = 7) {
     ledger.roll_back(backup_height);
-    start_generation(7);
+    start_generation(generation, /*suspends_payments=*/true);
   }
 
+  const Registry& get_registry() const { return ledger.executor->get_executed_registry(); }
+
+  /// Signs for the current sequence and generation.
+  ChangeRegistry sign_current_delta(RegistryDelta delta) const {
+    delta.sequence = get_registry().sequence;
+    return make_test_registry_change(chain.chain_id, delta, 2, get_registry().get_generation());
+  }
+
+  void resume_payments() { ASSERT_EQ(send(1, sign_current_delta({.revocations = {payment_suspension}})), "applied"); }
+
   ChangeMembership sign_change(const MembershipDelta& delta) const {
-    return {std::make_shared<const MembershipChange>(test_chain.make_membership_change(delta))};
+    return {std::make_shared<const MembershipChange>(
+        test_chain.make_membership_change(delta, {}, get_registry().get_generation()))};
   }
 
   Height backup_height = 0;
@@ -36,9 +49,89 @@ TEST_F(LostBlockTest, RevokedRoleIsNotGrantedAgain) {
   ASSERT_EQ(send(1, sign_delta({.sequence = 3, .revocations = {role}})), "applied");
   ASSERT_EQ(send(2, grant), "not_authorized");
   restore_backup();
-  send(2, grant);
-  const std::string result = send(2, Issue{.recipient = 2, .amount = 5});
-  expect_known_failure("any wallet can replay a lost role grant", [&] { EXPECT_EQ(result, "not_issuer"); });
+  ASSERT_EQ(get_registry().sequence, grant.delta.sequence);
+  EXPECT_EQ(send(2, grant), "not_authorized");
+  resume_payments();
+  EXPECT_EQ(send(2, Issue{.recipient = 2, .amount = 5}), "not_issuer");
+}
+
+TEST_F(LostBlockTest, ChangesOfEveryOtherGenerationAreVoidWithoutASuspension) {
+  std::vector<Operation> changes;
+  const RegistryDelta delta{.sequence = 2, .grants = {{Role::issuer, 2, test_currency}}};
+  for (const uint64_t generation : {0U, 6U, 8U}) {
+    changes.emplace_back(make_test_registry_change(chain.chain_id, delta, 2, generation));
+    changes.emplace_back(ChangeMembership{
+        std::make_shared<const MembershipChange>(test_chain.make_membership_change({}, {}, generation))});
+  }
+  start_generation(7);
+  ASSERT_EQ(get_registry().sequence, delta.sequence);
+  for (const Operation& change : changes) EXPECT_EQ(send(2, change), "not_authorized");
+  // Format 1 names no generation.
+  EXPECT_EQ(execute(legacy_wallet, sign_current_delta(delta)), "not_authorized");
+  EXPECT_EQ(execute(legacy_wallet, sign_change({})), "not_authorized");
+  EXPECT_EQ(send(legacy_wallet, sign_current_delta(delta)), "applied");
+  EXPECT_EQ(send(legacy_wallet, sign_change({})), "applied");
+}
+
+TEST_F(LostBlockTest, ResumptionOfAnEarlierRestoreDoesNotEndTheSuspension) {
+  restore_backup(7);
+  const ChangeRegistry resumption = sign_current_delta({.revocations = {payment_suspension}});
+  ASSERT_EQ(send(1, resumption), "applied");
+  restore_backup(8);
+  EXPECT_EQ(send(1, resumption), "not_authorized");
+  EXPECT_EQ(send(1, payment), "payments_suspended");
+}
+
+TEST_F(LostBlockTest, SuspensionSkipsPaymentsAndExecutesTheWithdrawalOfAuthority) {
+  const Reserve reserve{2, 2, 100, 20, {}, test_currency};
+  ASSERT_EQ(execute_key("order", 0, reserve), "applied");
+  create_backup();
+  restore_backup();
+  const Transaction transfer = make_transaction(1, payment);
+  EXPECT_EQ(execute(transfer), "payments_suspended");
+  EXPECT_EQ(execute(legacy_wallet, payment), "payments_suspended");
+  for (const Operation& operation : std::vector<Operation>{
+           AtomicTransfer{.legs = {{0, 2, 1}}}, Issue{.recipient = 2, .amount = 5}, Redeem{.amount = 5}, reserve,
+           RequestRecovery{2, get_key(20)}, CompleteRecovery{2, get_key(20)}}) {
+    EXPECT_EQ(send(0, operation), "payments_suspended") << operation_kind_names.at(operation.index());
+  }
+  EXPECT_EQ(send(2, CaptureReservation{make_reservation(1, make_attempt(1, "order").id, reserve), 100}), "applied");
+  EXPECT_EQ(send(2, RotateKey{get_key(20)}), "applied");
+  EXPECT_EQ(send(1, sign_current_delta({.revocations = {{Role::issuer, 0, peso}}})), "applied");
+  set_frozen(0, true);
+  resume_payments();
+  EXPECT_EQ(execute(transfer), "applied");
+}
+
+TEST_F(LostBlockTest, OnlyGovernanceEndsTheSuspensionAndRollbacksPreserveIt) {
+  restore_backup();
+  const Height suspended_height = ledger.executor->get_executed_height();
+  for (const bool suspends_payments : {false, true}) {
+    start_generation(8, suspends_payments);
+    EXPECT_EQ(send(1, payment), "payments_suspended");
+    resume_payments();
+    EXPECT_EQ(send(1, payment), "applied");
+    ledger.roll_back(suspended_height);
+    EXPECT_EQ(send(1, payment), "payments_suspended");
+  }
+  ledger.roll_back(backup_height);
+  EXPECT_EQ(send(1, sign_current_delta({.grants = {payment_suspension}})), "unknown_account");
+  EXPECT_EQ(send(1, payment), "applied");
+}
+
+class InitialReleaseLostBlockTest : public LostBlockTest {
+ protected:
+  InitialReleaseLostBlockTest() : LostBlockTest(initial_release) {}
+};
+
+TEST_F(InitialReleaseLostBlockTest, GovernanceSignsTheGenerationOnlyDuringASuspension) {
+  const ChangeRegistry grant = sign_delta({.sequence = 2, .grants = {{Role::issuer, 2, test_currency}}});
+  restore_backup();
+  EXPECT_EQ(send(2, grant), "not_authorized");
+  ledger.roll_back(backup_height);
+  start_generation(7);
+  // The blocks of version 0.3.0 have such changes.
+  EXPECT_EQ(send(2, grant), "applied");
 }
 
 TEST_F(LostBlockTest, LostAdmissionOfAProverIsNotReplayed) {
@@ -46,16 +139,18 @@ TEST_F(LostBlockTest, LostAdmissionOfAProverIsNotReplayed) {
   const ChangeMembership admission = sign_change({.provers = {{index, make_test_prover(index, 0)}}});
   ASSERT_EQ(send(1, admission), "applied");
   restore_backup();
-  const std::string result = send(2, admission);
-  expect_known_failure("any wallet can replay a lost membership change", [&] { EXPECT_EQ(result, "not_authorized"); });
+  EXPECT_EQ(send(2, admission), "not_authorized");
+  resume_payments();
+  EXPECT_EQ(send(2, admission), "not_authorized");
 }
 
 TEST_F(LostBlockTest, WithdrawnActivationStaysVoid) {
   const ChangeMembership activation = sign_change({.release = ReleaseNumber{9, 0}});
   ASSERT_EQ(send(1, sign_change({})), "applied");
   restore_backup();
-  const std::string result = send(2, activation);
-  expect_known_failure("a lost withdrawal voids no change", [&] { EXPECT_EQ(result, "not_authorized"); });
+  EXPECT_EQ(send(2, activation), "not_authorized");
+  resume_payments();
+  EXPECT_EQ(send(2, activation), "not_authorized");
 }
 
 TEST_F(LostBlockTest, LostCaptureCanBeRepeatedAfterALongOutage) {
@@ -73,9 +168,10 @@ TEST_F(LostBlockTest, LostCaptureCanBeRepeatedAfterALongOutage) {
 TEST_F(LostBlockTest, LostFreezeHoldsUntilItIsRepeated) {
   set_frozen(1, true);
   restore_backup();
-  const std::string result = send(1, payment);
-  expect_known_failure("only the restore procedure holds payments until lost freezes and revocations are repeated",
-                       [&] { EXPECT_NE(result, "applied"); });
+  EXPECT_EQ(send(1, payment), "payments_suspended");
+  set_frozen(1, true);
+  resume_payments();
+  EXPECT_EQ(send(1, payment), "sender_frozen");
 }
 
 TEST_F(LostBlockTest, PermanentlyRefusedFormat1TransferNeverPays) {
@@ -83,14 +179,27 @@ TEST_F(LostBlockTest, PermanentlyRefusedFormat1TransferNeverPays) {
   ASSERT_EQ(execute(sign_attempt(legacy_wallet, {enable_ids_id}, EnableIds())), "applied");
   ASSERT_EQ(execute(transfer), "format_not_accepted");
   restore_backup();
-  const std::string result = execute(transfer);
-  expect_known_failure("format 1 names no generation", [&] { EXPECT_NE(result, "applied"); });
+  EXPECT_EQ(execute(transfer), "payments_suspended");
+  Transaction enabling = sign_attempt(legacy_wallet, {enable_ids_id}, EnableIds());
+  enabling.generation = 7;
+  ASSERT_EQ(execute(sign_again(enabling)), "applied");
+  resume_payments();
+  EXPECT_EQ(execute(transfer), "format_not_accepted");
+}
+
+TEST_F(LostBlockTest, ReplacedKeyCannotTakeOverItsWallet) {
+  ASSERT_EQ(send(1, RotateKey{get_key(20)}), "applied");
+  restore_backup();
+  const std::string result = send(1, RotateKey{get_key(21)});
+  expect_known_failure("whoever has a key that a lost block replaced can rotate it before the owner",
+                       [&] { EXPECT_NE(result, "applied"); });
 }
 
 TEST_F(LostBlockTest, TooFewPlaceholdersGiveNoLostAddressToAnotherOwner) {
   const auto account_id = static_cast<AccountId>(ledger.executor->get_account_count());
   ASSERT_EQ(send(0, OpenAccount{get_key(20), test_currency}), "applied");
   restore_backup();
+  resume_payments();
   ASSERT_EQ(send(0, OpenAccount{get_key(21), test_currency}), "applied");
   const std::string result = send(1, Transfer{account_id, 5});
   expect_known_failure("nothing checks the highest account id that governance states",

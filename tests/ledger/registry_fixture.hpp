@@ -13,6 +13,9 @@ class RegistryFixture : public testing::Test {
  protected:
   static constexpr CurrencyCode peso{'P', 'H', 'P'};
 
+  explicit RegistryFixture(ReleaseNumber release = initial_release)
+      : test_chain(make_test_chain_options(accounts, {.governance_key_count = 3, .release = release})) {}
+
   void SetUp() override {
     ASSERT_EQ(execute(1, sign_delta({.currencies = {{peso, 2}},
                                      .grants = {{Role::issuer, 0, peso},
@@ -57,7 +60,7 @@ class RegistryFixture : public testing::Test {
   }
 
   const std::vector<Account> accounts = make_test_accounts(4);
-  const TestChain test_chain{make_test_chain_options(accounts, {.governance_key_count = 3})};
+  const TestChain test_chain;
   const ChainContext& chain = test_chain.get_context();
   TestLedger ledger{chain, accounts};
   std::map<AccountId, Nonce> next_nonces;

@@ -63,6 +63,17 @@ void check_copies(const SimulatedCluster& cluster, const MemberList& holders, He
   }
 }
 
+/// Returns the holders and the validators in a random order, once all are honest and ready.
+std::array<MemberList, 2> restart_faulty_members(SimulatedCluster& cluster, SeededRandom& random) {
+  std::array lists{shuffle_members(cluster, NodeRole::producer, random),
+                   shuffle_members(cluster, NodeRole::validator, random)};
+  for (ClusterMember* member : lists | std::views::join) {
+    if (member->is_byzantine) member->restart();
+  }
+  cluster.wait_until_ready();
+  return lists;
+}
+
 }  // namespace
 
 void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
@@ -263,14 +274,7 @@ void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random) {
 }
 
 void apply_late_recovery(SimulatedCluster& cluster, SeededRandom& random) {
-  const MemberList holders = shuffle_members(cluster, NodeRole::producer, random);
-  const MemberList validators = shuffle_members(cluster, NodeRole::validator, random);
-  for (const MemberList* members : {&holders, &validators}) {
-    for (ClusterMember* member : *members) {
-      if (member->is_byzantine) member->restart();
-    }
-  }
-  cluster.wait_until_ready();
+  const auto [holders, validators] = restart_faulty_members(cluster, random);
   cluster.run_for(random.draw_duration({200ms, 2s}));
   for (const ClusterMember* validator : validators) validator->host.crash();
   const BackupMap disks = back_up_disks(validators);
@@ -291,6 +295,37 @@ void apply_late_recovery(SimulatedCluster& cluster, SeededRandom& random) {
   PROOFLEDGER_CHECK(
       cluster.get_checker().get_ledger().get_model().get_registry().get_generation() < draft.get_recovery().view_floor,
       "the refused recovery has started its generation");
+}
+
+void recover_with_suspension(SimulatedCluster& cluster, SeededRandom& random) {
+  const auto [holders, validators] = restart_faulty_members(cluster, random);
+  const Registry& registry = cluster.get_checker().get_ledger().get_model().get_registry();
+  RecoveryOperator governance(cluster);
+  governance.allows_payments = false;
+  const DraftRequest request{.accepted_warnings = {"witnesses_missing", "blocks_conflict", "recipient_uncertain"}};
+  for (uint64_t loss_count = random.draw_between(1, 2); loss_count != 0; --loss_count) {
+    cluster.run_for(random.draw_duration({200ms, 2s}));
+    for (ClusterMember* validator : validators) validator->restore_disk({});
+    start_members(validators);
+    if (random.draw_chance(50)) {
+      const RecoveryDraft rehearsal = governance.create_draft(request);
+      for (ClusterMember* holder : holders) holder->restart();
+      const Status status = governance.apply_draft(rehearsal);
+      PROOFLEDGER_CHECK(!status && status.error().code == "recovery_outdated", "a start of other processes is adopted");
+    }
+    const RecoveryDraft draft = governance.create_draft(request);
+    // The other holders pass the start on to one that it does not name.
+    if (random.draw_chance(50)) holders.back()->restart();
+    const Status status = governance.apply_draft(draft);
+    PROOFLEDGER_CHECK(status, "cannot apply the recovery: {}", status.error().message);
+    cluster.wait_until("the generation is final",
+                       [&] { return registry.get_generation() == draft.get_recovery().view_floor; });
+    PROOFLEDGER_CHECK(registry.are_payments_suspended(), "the generation has not suspended payments");
+    cluster.wait_until_ready();
+  }
+  cluster.run_for(random.draw_duration({0s, 1s}));
+  governance.resume_payments();
+  cluster.finish();
 }
 
 void recover_from_unused_records(SimulatedCluster& cluster) {

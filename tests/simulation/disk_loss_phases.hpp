@@ -30,6 +30,10 @@ void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random);
 /// chain resumes. The recovery must be refused, and must start no generation.
 void apply_late_recovery(SimulatedCluster& cluster, SeededRandom& random);
 
+/// Erases all validators once or twice in a row, and recovers with a suspension of payments, which governance ends.
+/// A draft whose holders have restarted since, which equals that of a rehearsal, must be refused first.
+void recover_with_suspension(SimulatedCluster& cluster, SeededRandom& random);
+
 /// A validator that has never signed counts as an empty disk, which FaultInjector does not budget for. Signs a recovery
 /// only if such a one abstains, and the honest validators with voting records are no quorum.
 void recover_from_unused_records(SimulatedCluster& cluster);

@@ -32,7 +32,10 @@ void LedgerChecker::replay_block(const BlockHeader& header, const BlockPtr& bloc
     execute_in_model(block->transactions[outcomes.transaction_indexes[index]], outcomes.records[index].outcome,
                      block->descriptor, index);
   }
-  if (const GenerationStart* start = committed->executed->generation_start) model_.start_generation(*start);
+  if (const GenerationStart* start = committed->executed->generation_start) {
+    // The model checks that no payment has an outcome during a suspension.
+    model_.start_generation(*start, block->descriptor);
+  }
   if (!outcomes.records.empty() || header.state_root != headers_[height - 1].state_root) check_state(height);
 }
 

@@ -202,6 +202,10 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
     cluster.start_load({.transactions_per_second = 50, .currency_operation_percent = 20});
     apply_late_recovery(cluster, random);
   }
+  if (parts.has_disk_loss_phase && seed % 4 == 2) {
+    cluster.start_load({.transactions_per_second = 50});
+    recover_with_suspension(cluster, random);
+  }
   wait_for_complete_headers(cluster);
   for (SimulatedReplica& replica : replicas) replica.wait_until_current();
   return {.trace_hash = cluster.get_simulator().get_trace_hash(),

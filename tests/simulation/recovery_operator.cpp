@@ -59,6 +59,7 @@ RecoveryDraft RecoveryOperator::create_draft(DraftRequest request) {
   request.key_seed = plan.get_key_seed(chain.get_identity_key(make_producer_id(chain.leader_candidates.front())));
   std::optional<uint32_t>& count = request.generation_choices.placeholder_count;
   count = count.value_or(placeholder_count);
+  request.generation_choices.allows_payments = allows_payments;
   std::optional<Result<RecoveryDraft>> result;
   host_.get_node<RecoveryClient>().start_draft(std::move(request),
                                                [&](Result<RecoveryDraft> draft) { result = std::move(draft); });
@@ -92,6 +93,17 @@ void RecoveryOperator::apply_unless_resumed(const RecoveryDraft& draft) {
   const bool has_resumed = draft.generation && cluster_.get_finalized_height() > draft.get_kept_height();
   PROOFLEDGER_CHECK(status || (has_resumed && status.error().code == "recovery_outdated"),
                     "cannot apply the recovery: {}", status.error().message);
+}
+
+void RecoveryOperator::resume_payments() {
+  const EpochPlan& plan = cluster_.get_plan();
+  const Registry& registry = cluster_.get_checker().get_ledger().get_model().get_registry();
+  const uint64_t generation = registry.get_generation();
+  ChangeRegistry change{
+      .delta = {.epoch = plan.get_last_epoch(), .sequence = registry.sequence, .revocations = {payment_suspension}}};
+  change.signatures = plan.sign_claim(hash_governance_claim(plan.get_last_chain().chain_id, change.delta, generation));
+  const Submission& submission = cluster_.get_workload().submit_registry_change(change, generation);
+  cluster_.wait_until("payments resume", [&] { return submission.record.has_value(); });
 }
 
 std::vector<std::string> RecoveryOperator::list_warnings(const RecoveryDraft& draft) const {

@@ -14,6 +14,8 @@ class RecoveryOperator {
  public:
   /// The default of its drafts. The checkers visit every account after each block.
   static constexpr uint32_t placeholder_count = 50;
+  /// For all its drafts. Otherwise the load waits until the test resumes payments.
+  bool allows_payments = true;
 
   /// The cluster must have governance keys.
   explicit RecoveryOperator(SimulatedCluster& cluster);
@@ -28,6 +30,8 @@ class RecoveryOperator {
   Status apply_draft(const RecoveryDraft& draft);
   /// Requires that the holders adopt `draft`, unless it has a generation and the chain has passed its kept blocks.
   void apply_unless_resumed(const RecoveryDraft& draft);
+  /// Revokes payment_suspension, and waits until that is final.
+  void resume_payments();
   std::vector<std::string> list_warnings(const RecoveryDraft& draft) const;
   /// Applies a recovery unless a quorum can vote. Requires that no node which may know a higher lock is unreachable.
   void recover_if_halted();

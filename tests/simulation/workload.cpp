@@ -46,6 +46,12 @@ const Submission& Workload::submit_membership_change(MembershipChange change) {
   return submit(0, change_nonce_, ChangeMembership{std::make_shared<const MembershipChange>(std::move(change))});
 }
 
+const Submission& Workload::submit_registry_change(const ChangeRegistry& change, uint64_t generation) {
+  Transaction transaction{.nonce = next_nonces_[0]++, .expiry_height = UINT64_MAX, .operation = change};
+  transaction.generation = generation;
+  return submit_signed(sign_test_format_2(chain_.chain_id, transaction));
+}
+
 size_t Workload::count_unresolved() const {
   size_t count = 0;
   for (const SimulatedClient* client : clients_) count += client->get_unresolved_count();

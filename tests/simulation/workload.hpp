@@ -43,6 +43,7 @@ class Workload {
   /// Submits attempt 0 of `key` for an account in mode `ids`.
   const Submission& submit_payment(AccountId sender, std::string_view key, const Transfer& transfer);
   const Submission& submit_membership_change(MembershipChange change);
+  const Submission& submit_registry_change(const ChangeRegistry& change, uint64_t generation);
   /// Submits a cancellation of the nonce of the last membership change. Either transaction may win.
   const Submission& cancel_membership_change() { return submit(0, change_nonce_, CancelNonces{change_nonce_}); }
 

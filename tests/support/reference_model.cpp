@@ -195,14 +195,16 @@ Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) co
                      hash_subtree(first_id + left_count, account_count - left_count));
 }
 
-void ReferenceModel::start_generation(const GenerationStart& start) {
+void ReferenceModel::start_generation(const GenerationStart& start, const BlockDescriptor& descriptor) {
   ++registry_.sequence;
   Generation generation = start.generation;
   generation.retired_account_count = 0;
   for (AccountId account_id = generation.first_retired_account; account_id < get_account_count(); ++account_id) {
-    if (generation.retired_account_count == start.generation.retired_account_count) break;
-    ++generation.retired_account_count;
+    if (account_id - start.generation.first_retired_account == start.generation.retired_account_count) break;
+    ++(account_id < descriptor.certified_account_count ? generation.first_retired_account
+                                                       : generation.retired_account_count);
   }
+  if (start.suspends_payments && !registry_.has_role(payment_suspension)) registry_.roles.push_back(payment_suspension);
   registry_.generations.push_back(generation);
   wallets_.resize(wallets_.size() + start.placeholder_count, {.salt = 1, .mode = AccountMode::placeholder});
 }
@@ -289,6 +291,13 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
   if (descriptor.rules_version >= RulesVersion::version_4 &&
       find_first_target(transaction, descriptor.certified_account_count) < get_account_count()) {
     return SkipReason::account_not_certified;
+  }
+  constexpr std::array suspended_kinds{"transfer",         "atomic_transfer",  "issue", "redeem", "reserve",
+                                       "request_recovery", "complete_recovery"};
+  if (registry_.has_role(payment_suspension) &&
+      std::ranges::count(suspended_kinds, std::string_view(operation_kind_names.at(transaction.operation.index()))) !=
+          0) {
+    return SkipReason::payments_suspended;
   }
   if (expiry != nullptr) {
     const OpenReservation* entry = find_open_reservation(expiry->reservation);
@@ -386,7 +395,8 @@ Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
   std::vector<RoleAssignment> toggled = delta.grants;
   toggled.insert(toggled.end(), delta.revocations.begin(), delta.revocations.end());
   for (const RoleAssignment& assignment : toggled) {
-    if (assignment.account_id >= get_account_count()) return Outcome::unknown_account;
+    const bool resumes_payments = assignment == payment_suspension && has_role(assignment);
+    if (assignment.account_id >= get_account_count() && !resumes_payments) return Outcome::unknown_account;
   }
   for (const RoleAssignment& grant : delta.grants) {
     if (registry_.is_retired(grant.account_id)) return Outcome::unknown_account;

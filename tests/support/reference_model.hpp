@@ -26,7 +26,7 @@ class ReferenceModel {
   Outcome execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor);
 
   /// Applies a start that is valid.
-  void start_generation(const GenerationStart& start);
+  void start_generation(const GenerationStart& start, const BlockDescriptor& descriptor);
 
   const Registry& get_registry() const { return registry_; }
   bool has_role(const RoleAssignment& assignment) const;

@@ -20,7 +20,7 @@ std::string make_address(NodeId node) {
 }
 
 Membership make_membership(const TestChainOptions& options) {
-  Membership membership;
+  Membership membership{.release = options.release};
   for (uint32_t index = 0; index < options.validator_count; ++index) {
     membership.validators.push_back(make_test_validator(index, options.stakes.empty() ? 1 : options.stakes.at(index),
                                                         std::ranges::count(options.relay_indexes, index) != 0));
@@ -167,10 +167,11 @@ ChainExtension TestChain::make_extension(const BlockHeader& parent, std::vector<
           .custody = make_custody_certificate({last.height, last.ordering_id})};
 }
 
-MembershipChange TestChain::make_membership_change(MembershipDelta delta, const Signers& signers) const {
+MembershipChange TestChain::make_membership_change(MembershipDelta delta, const Signers& signers,
+                                                   uint64_t generation) const {
   std::vector<uint32_t> first_indexes(context_->membership.governance_threshold);
   std::iota(first_indexes.begin(), first_indexes.end(), 0);
-  const Hash claim = hash_governance_claim(context_->chain_id, delta);
+  const Hash claim = hash_governance_claim(context_->chain_id, delta, generation);
   MembershipChange change{.delta = std::move(delta)};
   for (const uint32_t index : signers.value_or(first_indexes)) {
     change.signatures.push_back({index, make_test_governance_key(index).sign(claim.bytes)});

@@ -33,6 +33,7 @@ struct TestChainOptions {
   /// Changes the chain id, but no key.
   uint64_t salt = 0;
   uint64_t timestamp_ms = 0;
+  ReleaseNumber release = initial_release;
 };
 
 /// Returns a hash that differs for each `value`.
@@ -80,7 +81,8 @@ class TestChain {
   ChainExtension make_extension(const BlockHeader& parent, std::vector<BlockHeader> headers) const;
 
   /// Signs `delta` with `signers` of make_test_governance_key(); without a value, with the first keys of the threshold.
-  MembershipChange make_membership_change(MembershipDelta delta, const Signers& signers = {}) const;
+  MembershipChange make_membership_change(MembershipDelta delta, const Signers& signers = {},
+                                          uint64_t generation = 0) const;
   /// Returns the hand-over of a child of `parent` that applies `delta`, which must be valid.
   Handover make_handover(const BlockHeader& parent, MembershipDelta delta) const;
   /// Returns the chain of the next epoch. `handover` must be valid.

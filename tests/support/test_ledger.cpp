@@ -62,11 +62,12 @@ Transaction cosign_test_transaction(const Hash& chain_id, Transaction transactio
   return sign_test_transaction(chain_id, std::move(transaction));
 }
 
-ChangeRegistry make_test_registry_change(const Hash& chain_id, const RegistryDelta& delta, uint32_t signer_count) {
+ChangeRegistry make_test_registry_change(const Hash& chain_id, const RegistryDelta& delta, uint32_t signer_count,
+                                         uint64_t generation) {
   ChangeRegistry change{.delta = delta};
   for (uint32_t index = 0; index < signer_count; ++index) {
     change.signatures.push_back(
-        {index, make_test_governance_key(index).sign(hash_governance_claim(chain_id, delta).bytes)});
+        {index, make_test_governance_key(index).sign(hash_governance_claim(chain_id, delta, generation).bytes)});
   }
   return change;
 }

@@ -29,7 +29,8 @@ Transaction sign_test_transaction(const Hash& chain_id, Transaction transaction)
 Transaction cosign_test_transaction(const Hash& chain_id, Transaction transaction);
 
 /// Signs `delta` with the first `signer_count` keys of make_test_governance_key().
-ChangeRegistry make_test_registry_change(const Hash& chain_id, const RegistryDelta& delta, uint32_t signer_count);
+ChangeRegistry make_test_registry_change(const Hash& chain_id, const RegistryDelta& delta, uint32_t signer_count,
+                                         uint64_t generation = 0);
 
 struct TestTransfer {
   AccountId sender = 0;

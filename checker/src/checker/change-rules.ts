@@ -2,6 +2,7 @@
 import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange } from "../format/api.js";
 import { applyDelta, computeGovernanceMessage, encodeDelta, getMemberKey, hasCustody } from "../format/membership.js";
 import { getRelease, hasQuorum, isOccupied, MEMBER_LISTS, parseRelease } from "../format/membership.js";
+import { selectGovernanceGeneration } from "../format/membership.js";
 import { verifySignature } from "../format/transaction.js";
 import { hasProofOfPossession } from "../format/voting-key.js";
 
@@ -22,8 +23,13 @@ export function hasGovernanceSignatures(
   return signerCount >= Math.max(1, membership.governance_threshold);
 }
 
-export function isAuthorized(chainId: Hex, membership: Membership, { delta, signatures }: MembershipChange): boolean {
-  const message = computeGovernanceMessage(chainId, delta);
+export function isAuthorized(
+  chainId: Hex,
+  membership: Membership,
+  { delta, signatures }: MembershipChange,
+  generation: string | undefined,
+): boolean {
+  const message = computeGovernanceMessage(chainId, delta, selectGovernanceGeneration(membership, generation));
   return delta.epoch === membership.epoch && hasGovernanceSignatures(membership, message, signatures);
 }
 

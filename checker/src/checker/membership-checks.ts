@@ -6,18 +6,25 @@ import type { Epoch } from "./epochs.js";
 import type { Observations, SignedTransaction } from "./observations.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
-const defectsByChange = new WeakMap<MembershipChange, { epoch: Epoch; defect: string | undefined }>();
+const defectsByChange = new WeakMap<
+  MembershipChange,
+  { epoch: Epoch; generation: string | undefined; defect: string | undefined }
+>();
 
-/** Returns the code with which `change` must be refused even in the epoch that it names. */
-export function findChangeDefect({ chain, epochs }: Observations, change: MembershipChange): string | undefined {
+/** Returns the code with which `change` must be refused even in the epoch and generation that its transaction names. */
+export function findChangeDefect(
+  { chain, epochs }: Observations,
+  change: MembershipChange,
+  generation: string | undefined,
+): string | undefined {
   const epoch = epochs.all[Number(change.delta.epoch)];
   if (!epoch) return "not_authorized";
   const known = defectsByChange.get(change);
-  if (known?.epoch === epoch) return known.defect;
-  const defect = isAuthorized(chain.chainId, epoch.membership, change)
+  if (known?.epoch === epoch && known.generation === generation) return known.defect;
+  const defect = isAuthorized(chain.chainId, epoch.membership, change, generation)
     ? findBrokenRule(epoch.membership, change.delta) && "invalid_fields"
     : "not_authorized";
-  defectsByChange.set(change, { epoch, defect });
+  defectsByChange.set(change, { epoch, generation, defect });
   return defect;
 }
 
@@ -50,7 +57,7 @@ function checkHandovers(observations: Observations, verdict: Verdict): void {
       ({ operation }) =>
         operation.kind === "change_membership" &&
         isSameDelta(operation.change.delta, handover.delta) &&
-        isAuthorized(observations.chain.chainId, membership, operation.change),
+        isAuthorized(observations.chain.chainId, membership, operation.change, observations.getGeneration(lastHeight)),
     );
     const name = `the hand-over of epoch ${membership.epoch} at height ${lastHeight}`;
     verdict.expect(isSigned, () => `${name} has no change with the governance signatures`);

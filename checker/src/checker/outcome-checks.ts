@@ -95,7 +95,7 @@ function createValidator(
     if (operation.kind !== "expire_reservation" && keyPeriods.get(sender)?.some(coversTransaction) === false)
       return "wrong_key";
     if (operation.kind === "change_membership") {
-      const defect = findChangeDefect(observations, operation.change);
+      const defect = findChangeDefect(observations, operation.change, signed.transaction.generation);
       return defect ?? (isSuperseded(observations, signed, operation.change) ? "not_authorized" : undefined);
     }
     const registryChange = registryChanges.get(signed.hash);
@@ -225,7 +225,9 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
     const change = operation.kind === "change_membership" ? operation.change : operation;
     const mayBeDropped =
       "delta" in change &&
-      !("kind" in change ? registryChanges.get(signed.hash)?.defect : findChangeDefect(observations, change)) &&
+      !("kind" in change
+        ? registryChanges.get(signed.hash)?.defect
+        : findChangeDefect(observations, change, signed.transaction.generation)) &&
       response.height !== undefined &&
       response.height > (observations.epochs.all[Number(change.delta.epoch)]?.baseHeight ?? 0) &&
       observations.findOutcome(signed.transaction) === undefined;

@@ -1,6 +1,7 @@
 // The conditions under which a registry change executes, from docs/internals/ledger.md.
 import type { RegistryChange, RegistryDelta, RoleAssignment } from "../format/api.js";
 import { isOpening } from "../format/controls.js";
+import { selectGovernanceGeneration } from "../format/membership.js";
 import { compareAssignments, computeRegistryMessage } from "../format/registry.js";
 import { groupBy } from "../support/collections.js";
 import { hasGovernanceSignatures } from "./change-rules.js";
@@ -32,13 +33,22 @@ export interface RegistryChangeAssessment {
 export function assessRegistryChanges(observations: Observations): Map<string, RegistryChangeAssessment> {
   const { chain, epochs } = observations;
   const model = new LedgerModel(observations.getInitialRegistry());
-  const isAuthorized = ({ delta, signatures }: RegistryChange) => {
+  const isAuthorized = ({ delta, signatures }: RegistryChange, generation: string | undefined) => {
     const membership = epochs.all[Number(delta.epoch)]?.membership;
-    return membership && hasGovernanceSignatures(membership, computeRegistryMessage(chain.chainId, delta), signatures);
+    if (!membership) return false;
+    const message = computeRegistryMessage(chain.chainId, delta, selectGovernanceGeneration(membership, generation));
+    return hasGovernanceSignatures(membership, message, signatures);
   };
-  const changes = [...observations.transactions.values()].flatMap(({ hash, transaction: { operation } }) =>
+  const changes = [...observations.transactions.values()].flatMap(({ hash, transaction: { operation, generation } }) =>
     operation.kind === "change_registry"
-      ? [{ hash, ...operation, defect: isAuthorized(operation) ? undefined : "not_authorized", isStale: true }]
+      ? [
+          {
+            hash,
+            ...operation,
+            defect: isAuthorized(operation, generation) ? undefined : "not_authorized",
+            isStale: true,
+          },
+        ]
       : [],
   );
   const changesBySequence = groupBy(changes, (change) => change.delta.sequence);

@@ -75,7 +75,7 @@ export class ChangeInjector {
 
   /** `hasWitnesses` says whether a third of the stake has kept its voting records. */
   async recoverFromHalt(hasWitnesses: boolean, otherOptions: string[]): Promise<void> {
-    const options = [...(hasWitnesses ? [] : ["--accept=witnesses_missing"]), ...otherOptions];
+    const options = [...(hasWitnesses ? [] : ["--accept=witnesses_missing"]), "--allow-payments", ...otherOptions];
     this.writeEvent(await this.cluster.runTool(["cluster", "recover", ...options, ...this.writeGovernanceKeys()]));
   }
 

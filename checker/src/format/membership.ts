@@ -1,5 +1,6 @@
 // The memberships, deltas and governance signatures of docs/reference/formats.md.
 import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange, SlotUpdate } from "./api.js";
+import type { Uint64 } from "./api.js";
 import { encodeList, encodeOptional, encodeString, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";
 import { hashParts, parseHex, ZERO_HASH } from "./encoding.js";
 
@@ -118,8 +119,18 @@ export function encodeChange({ delta, signatures }: MembershipChange): Buffer {
   return Buffer.concat([encodeDelta(delta), encodeGovernanceSignatures(signatures)]);
 }
 
-export function computeGovernanceMessage(chainId: Hex, delta: Delta): Buffer {
-  return parseHex(hashParts("governance", [parseHex(chainId), encodeDelta(delta)]));
+/** Returns the generation that governance signs while payments are not suspended. */
+export function selectGovernanceGeneration(membership: Membership, generation: Uint64 = "0"): Uint64 {
+  return membership.release === undefined ? "0" : generation;
+}
+
+export function bindClaimToGeneration(claim: Hex, generation: Uint64): Buffer {
+  if (generation === "0") return parseHex(claim);
+  return parseHex(hashParts("generation claim", [encodeUint64(generation), parseHex(claim)]));
+}
+
+export function computeGovernanceMessage(chainId: Hex, delta: Delta, generation: Uint64 = "0"): Buffer {
+  return bindClaimToGeneration(hashParts("governance", [parseHex(chainId), encodeDelta(delta)]), generation);
 }
 
 export function createDelta(epoch: string, fields: Partial<Delta>): Delta {

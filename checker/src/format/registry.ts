@@ -3,6 +3,7 @@ import type { Currency, Generation, Genesis, Hex, Registry, RegistryDelta, RoleA
 import { ROLES } from "./api.js";
 import { encodeList, encodeOptional, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";
 import { hashParts, parseHex } from "./encoding.js";
+import { bindClaimToGeneration } from "./membership.js";
 
 /** In the encoded sequence. */
 const HAS_GENERATIONS_FLAG = 1n << 63n;
@@ -26,8 +27,9 @@ export function encodeRegistryDelta(delta: RegistryDelta): Buffer[] {
   ];
 }
 
-export function computeRegistryMessage(chainId: Hex, delta: RegistryDelta): Buffer {
-  return parseHex(hashParts("registry change", [parseHex(chainId), ...encodeRegistryDelta(delta)]));
+export function computeRegistryMessage(chainId: Hex, delta: RegistryDelta, generation: Uint64 = "0"): Buffer {
+  const claim = hashParts("registry change", [parseHex(chainId), ...encodeRegistryDelta(delta)]);
+  return bindClaimToGeneration(claim, generation);
 }
 
 function encodeGeneration(generation: Generation): Buffer[] {

@@ -237,7 +237,8 @@ export class CurrencyWorkload {
     const { membership, registry } = this.client;
     const position = { epoch: membership.epoch, sequence: registry.sequence };
     const delta = { ...position, currencies: [], grants: [], revocations: [], ...fields };
-    const signatures = this.governor.createSignatures(computeRegistryMessage(chainId, delta));
+    const message = computeRegistryMessage(chainId, delta, this.client.getGovernanceGeneration());
+    const signatures = this.governor.createSignatures(message);
     return { kind: "change_registry" as const, delta, signatures };
   }
 

@@ -107,7 +107,7 @@ export class Governor {
       createDelta(membership.epoch, createStakeChange(membership, this.drawValidatorIndex()));
     const delta = createStakeDelta();
     const { signatures } = this.signChange(delta);
-    const message = computeGovernanceMessage(chain.chainId, delta);
+    const message = computeGovernanceMessage(chain.chainId, delta, this.client.getGovernanceGeneration());
     const signWith = (keys: KeyPair[]) => ({
       delta,
       signatures: keys.map((key, key_index) => ({ key_index, signature: signMessage(key, message) })),
@@ -150,7 +150,8 @@ export class Governor {
   }
 
   signChange(delta: Delta, chainId = this.client.chain.chainId): MembershipChange {
-    return { delta, signatures: this.createSignatures(computeGovernanceMessage(chainId, delta)) };
+    const message = computeGovernanceMessage(chainId, delta, this.client.getGovernanceGeneration());
+    return { delta, signatures: this.createSignatures(message) };
   }
 
   private signTransaction({ id, key }: Wallet, nonce: number, change: MembershipChange): Transaction {

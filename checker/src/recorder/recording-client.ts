@@ -3,6 +3,7 @@ import type { FinalRegistryProof, Receipt, Registry, Transaction, TransactionRes
 import type { Chain } from "../format/chain.js";
 import { isOpening } from "../format/controls.js";
 import { applyDelta, isOccupied, isReplica, parseNodeIndex, servesClients } from "../format/membership.js";
+import { selectGovernanceGeneration } from "../format/membership.js";
 import { createInitialRegistry, getGeneration } from "../format/registry.js";
 import type { KeyPair, UnsignedTransaction } from "../format/transaction.js";
 import {
@@ -115,9 +116,14 @@ export class RecordingClient {
     return this.nextStreamRequests.splice(0).flatMap(({ request, timeMs }) => (timeMs < startMs ? [] : [request]));
   }
 
+  getGovernanceGeneration(): string {
+    return selectGovernanceGeneration(this.membership, getGeneration(this.registry));
+  }
+
   /** A transaction gets format 2 and the known generation if it names that format, or if format 1 is not accepted. */
   applyFormat(unsigned: UnsignedTransaction): UnsignedTransaction {
-    if (unsigned.format !== 2 && this.acceptsFormat1)
+    const isChange = ["change_membership", "change_registry"].includes(unsigned.operation.kind);
+    if (unsigned.format !== 2 && this.acceptsFormat1 && !(isChange && this.getGovernanceGeneration() !== "0"))
       return { ...unsigned, operation: removeCurrencies(unsigned.operation) };
     return { generation: getGeneration(this.registry), expiry_time_ms: "0", ...unsigned, format: 2 };
   }

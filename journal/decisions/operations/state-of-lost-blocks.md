@@ -24,9 +24,8 @@ The first three were rejected by reasoning; none was built or modelled.
 | A generation extends open reservations | It also extends those whose void was lost, and their resolver can then capture funds that the payer saw released. It can do so today too, until the original expiry, unless the void is repeated. |
 | Keep retired keys, and repeat the changes before clients are admitted | Chosen. It needs no new rule, so it works for every released chain. It depends on the operator. |
 
-Clients are locked out with a second token registry, which nodes already reload. A new switch would add a setting with the same effect.
+Clients were locked out with a second token registry, until a [suspension of payments](../ledger/suspended-payments.md) replaced that.
 
 ## What remains
 
 A reservation that expires during the restore refunds its payer. A rules version could stop the reservations' clock during an outage: a lost void would then need repeating, like a lost freeze. That is untried, so this bug is open, not unfixable.
-Format 1 could likewise be refused after a generation until its wallet confirms its mode, which would stop released clients.

@@ -15,7 +15,7 @@ void test("blocks that survive a declared loss stay readable", async () => {
   const payment = { idempotencyKey: "invoice-1", recipient: 6, minorUnits: 1n };
   const { receipt, height } = await (await cluster.createWallet(account)).pay(payment);
   await cluster.advanceChain(height);
-  await cluster.runCommand("cluster", "recover", "--declare-loss");
+  await cluster.runCommand("cluster", "recover", "--declare-loss", "--allow-payments");
   await cluster.waitForProducers();
 
   for (const urls of [cluster.listUrls(), cluster.listUrls().slice(0, 1)]) {
@@ -38,7 +38,7 @@ void test("a stream continues on its next page after a generation has started", 
   for await (const { outcome } of cluster.createClient().streamOutcomes({ account: 8, follow: false })) {
     assert.equal(outcome, "applied");
     if (++count > 1) continue;
-    await cluster.runCommand("cluster", "recover", "--declare-loss");
+    await cluster.runCommand("cluster", "recover", "--declare-loss", "--allow-payments");
     await cluster.waitForProducers();
   }
   assert.equal(count, 1001);
@@ -58,7 +58,7 @@ void test("a client continues while a generation is final before its view floor"
         assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - BigInt(index + 1));
       }
     };
-    const command = cluster.runCommand("cluster", "recover", "--declare-loss");
+    const command = cluster.runCommand("cluster", "recover", "--declare-loss", "--allow-payments");
     await Promise.all([sendPayments(), command.finally(() => (recovery.isFinished = true))]);
   } finally {
     process.kill(pid, "SIGCONT");

@@ -231,7 +231,7 @@ void describe("after a rollback of every disk, which no generation declares", ()
   });
 
   test("once the loss is declared, one of three URLs cannot replay a lost receipt", async (context) => {
-    await cluster.runCommand("cluster", "recover", "--declare-loss");
+    await cluster.runCommand("cluster", "recover", "--declare-loss", "--allow-payments");
     await cluster.waitForProducers();
     let replayCount = 0;
     const urls = await startFaultyUrls(context, cluster.listUrls()[0], {

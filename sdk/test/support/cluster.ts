@@ -127,7 +127,7 @@ export class Cluster {
     for (const { name } of this.listNodes("producer"))
       await this.runCommand("restore", this.#getBackupPath(name), "--node", name);
     await this.runCommand("cluster", "up", "--no-wait");
-    await this.runCommand("cluster", "recover", "--accept", "witnesses_missing");
+    await this.runCommand("cluster", "recover", "--accept", "witnesses_missing", "--allow-payments");
   }
 
   #getBackupPath(name: string): string {

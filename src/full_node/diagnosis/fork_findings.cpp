@@ -71,6 +71,15 @@ std::optional<Finding> find_pending_generation(std::span<const NodeReport> repor
                  names};
 }
 
+std::optional<Finding> find_suspended_payments(std::span<const NodeReport> reports) {
+  const std::vector<std::string> names = list_nodes_with(reports, "payments_suspended", 1);
+  if (names.empty()) return std::nullopt;
+  return Finding{"payments_suspended",
+                 "A recovery may have lost blocks, and has suspended payments. Repeat the freezes, revocations and key "
+                 "changes of those blocks, then sign and submit \"registry draft --resume-payments\".",
+                 names};
+}
+
 std::optional<Finding> find_nodes_in_later_epoch(std::span<const NodeReport> reports) {
   std::vector<uint64_t> holder_epochs;
   for (const NodeReport& report : reports) {
@@ -96,8 +105,9 @@ std::optional<Finding> find_nodes_in_later_epoch(std::span<const NodeReport> rep
 
 std::vector<Finding> list_fork_findings(std::span<const NodeReport> reports) {
   std::vector<Finding> findings;
-  for (std::optional<Finding> finding : {find_header_conflict(reports), find_reported_conflict(reports),
-                                         find_nodes_in_later_epoch(reports), find_pending_generation(reports)}) {
+  for (std::optional<Finding> finding :
+       {find_header_conflict(reports), find_reported_conflict(reports), find_nodes_in_later_epoch(reports),
+        find_pending_generation(reports), find_suspended_payments(reports)}) {
     if (finding) findings.push_back(std::move(*finding));
   }
   return findings;

@@ -43,8 +43,8 @@ class EngineSequence final : public ProducerConsensus {
   void add_executed_header(const BlockHeader& header) override { engine_->add_executed_header(header); }
   void add_finality_proof(const FinalityProof& proof) override { engine_->add_finality_proof(proof); }
   Vote get_highest_vote() const override { return engine_->get_highest_vote(); }
-  bool is_start_outdated(const GenerationStart& start) const override {
-    return proofledger::is_start_outdated(engine_->get_follower(), start);
+  bool does_start_fit(const GenerationStart& start) const override {
+    return epochs_.is_named(start) && !is_start_outdated(engine_->get_follower(), start);
   }
   void suspect_leader(std::string_view reason) override { engine_->suspect_leader(reason); }
   void start_draining() override { engine_->start_draining(); }

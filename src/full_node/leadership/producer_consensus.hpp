@@ -126,8 +126,8 @@ class ProducerConsensus : public TransportHandler {
   virtual void add_finality_proof(const FinalityProof& proof) = 0;
   /// Returns the vote of the highest certificate of the current epoch.
   virtual Vote get_highest_vote() const = 0;
-  /// See recovery_checks.hpp.
-  virtual bool is_start_outdated(const GenerationStart& start) const = 0;
+  /// Returns true if `start` names this process, and is_start_outdated() is false.
+  virtual bool does_start_fit(const GenerationStart& start) const = 0;
   /// Supplies the delta of an epoch's last block, each time that block is executed. Once `header` is final and a
   /// release quorum has synced its certificate, consensus assembles the hand-over.
   virtual void add_membership_delta(const BlockHeader& header, MembershipDelta delta) = 0;

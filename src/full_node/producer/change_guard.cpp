@@ -15,7 +15,12 @@ std::vector<const MembershipDelta*> ChangeGuard::list_signed_deltas(std::span<co
   std::vector<const MembershipDelta*> deltas;
   for (const Transaction& transaction : transactions) {
     const MembershipChange* change = find_membership_change(transaction);
-    if (change != nullptr && verify_governance_signatures(chain.chain_id, chain.membership, *change)) {
+    if (change == nullptr) continue;
+    // The block may not have executed yet, and applies no change that is signed for any other generation.
+    const auto is_signed = [&](uint64_t generation) {
+      return verify_governance_signatures(chain.chain_id, chain.membership, *change, generation).has_value();
+    };
+    if (is_signed(transaction.generation) || (transaction.generation != 0 && is_signed(0))) {
       deltas.push_back(&change->delta);
     }
   }

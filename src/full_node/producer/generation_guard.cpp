@@ -55,11 +55,11 @@ void GenerationGuard::adopt_start(const StartGeneration& operation) {
   context_.request_update();
 }
 
-void GenerationGuard::add_peer_start(uint32_t peer_index, const StartGeneration& operation, bool is_outdated) {
+void GenerationGuard::add_peer_start(uint32_t peer_index, const StartGeneration& operation, bool fits) {
   if (!is_new_start(operation)) return;
   const uint64_t number = peer_numbers_[peer_index] = operation.start.generation.number;
   const auto sender_count = std::ranges::count(peer_numbers_ | std::views::values, number);
-  if (!is_outdated || std::cmp_greater_equal(3 * sender_count, count_holders(context_.chain->membership))) {
+  if (fits || std::cmp_greater_equal(3 * sender_count, count_holders(context_.chain->membership))) {
     adopt_start(operation);
   }
 }

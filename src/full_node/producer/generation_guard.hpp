@@ -36,9 +36,9 @@ class GenerationGuard {
   bool is_new_start(const StartGeneration& operation) const;
   /// Ignores `operation` unless is_new_start().
   void adopt_start(const StartGeneration& operation);
-  /// Like adopt_start(), but one that `is_outdated` here needs f + 1 senders. Validators get a recovery only once a
+  /// Like adopt_start(), but it needs f + 1 senders unless it `fits` here. Validators get a recovery only once a
   /// release quorum has its start, so every start that they require has that many.
-  void add_peer_start(uint32_t peer_index, const StartGeneration& operation, bool is_outdated);
+  void add_peer_start(uint32_t peer_index, const StartGeneration& operation, bool fits);
   void send_pending_start(uint32_t peer_index) const;
   /// Returns the highest generation number that is synced to `path` or finalized.
   uint64_t get_durable_number() const;

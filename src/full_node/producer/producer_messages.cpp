@@ -92,7 +92,7 @@ Status ProducerNode::dispatch_ordering_message(uint32_t sender_index, OrderingMe
           [&](SignedRecovery& recovery) { sequencer_.get_fence().handle_recovery(sender_index, std::move(recovery)); },
           [&](StartGeneration& operation) {
             sequencer_.get_generation_guard().add_peer_start(sender_index, operation,
-                                                             consensus_->is_start_outdated(operation.start));
+                                                             consensus_->does_start_fit(operation.start));
           },
           [&](BlockMissing& missing) { replica_.get_fetcher().handle_missing(sender_index, missing.block); },
           [&](CustodyCertificate& certificate) {

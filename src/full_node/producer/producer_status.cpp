@@ -14,6 +14,7 @@ NodeStatus ProducerNode::get_status() const {
   sequencer_.add_status(status);
   replica_.add_status(status, time_ms);
   status.numbers["replica_count"] = replica_feed_.get_replica_count();
+  status.numbers["payments_suspended"] = pipeline_.get_executor().get_finalized_registry().are_payments_suspended();
   status.numbers["starting"] = is_starting_;
   status.numbers["idle_block_interval_ms"] = options_.producer.idle_block_interval / 1ms;
   status.numbers["stake_total"] = context_.chain->total_stake;

@@ -38,7 +38,9 @@ Status StandbyService::start_standby(std::string_view request_body) {
   });
   PROOFLEDGER_RETURN_IF_ERROR(change);
   const std::shared_ptr<const ChainContext> chain = dependencies_.node.get_epochs().get_chain();
-  PROOFLEDGER_RETURN_IF_ERROR(verify_governance_signatures(chain->chain_id, chain->membership, *change));
+  const Registry& registry = dependencies_.node.get_client_service().get_executor().get_finalized_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(verify_governance_signatures(chain->chain_id, chain->membership, *change,
+                                                           get_governance_generation(chain->membership, registry)));
   const ReleaseNumber release = change->delta.release.value_or(chain->membership.release);
   if (release <= chain->membership.release) return make_error("release_invalid", "the change activates no release");
   if (feeder_ && change->delta == delta_) return {};

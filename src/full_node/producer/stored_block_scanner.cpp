@@ -19,6 +19,8 @@ std::optional<StoredBlock> describe_provable_block(const Block& block, uint32_t 
                      .timestamp_ms = descriptor.timestamp_ms,
                      .transaction_count = descriptor.transaction_count};
   for (const Transaction& transaction : block.transactions) {
+    stored.has_governance_change |=
+        find_membership_change(transaction) != nullptr || find_kind<ChangeRegistry>(transaction.operation) != nullptr;
     if (find_opening(transaction.operation)) ++stored.added_account_count;
     stored.first_new_target = std::min(stored.first_new_target, find_first_target(transaction, account_count));
   }
@@ -44,6 +46,7 @@ StoredBlockList StoredBlockScanner::list_stored_blocks(Height final_height, uint
         });
   }
   result_.is_complete &= is_store_complete;
+  result_.is_extended = true;
   return std::exchange(result_, {});
 }
 

@@ -72,6 +72,9 @@ constexpr RefusalReason get_refusal_reason(SkipReason reason) {
       return RefusalReason::format_not_accepted;
     case SkipReason::account_not_certified:
       return RefusalReason::not_ready;
+    // Released clients decode no new reason, and retry this one with a backoff.
+    case SkipReason::payments_suspended:
+      return RefusalReason::awaiting_finality;
     // A used nonce has a receipt, except for a cancellation whose own nonce is unused while its range is not.
     case SkipReason::nonce_used:
     case SkipReason::attempt_used:

@@ -39,7 +39,16 @@ struct GenerationStart {
   /// Holders attest no later block before the start that affects a retired account, because its signers may have meant
   /// the account that a lost block opened with that id. Execution ignores it.
   Height trusted_height = 0;
+  /// Lost blocks may have frozen accounts or revoked keys, so no payment executes until governance resumes them.
+  bool suspends_payments = false;
+  /// The surveyed holders, in ascending order. No copy of the cluster has these processes. Execution ignores it.
+  std::vector<Hash> holder_process_ids;
 
+  /// Returns false for the format of rules version 3, which lacks the last two fields.
+  bool is_extended() const { return suspends_payments || !holder_process_ids.empty(); }
+  /// Bit 1 of the byte of `generation.keeps_certificates`, which earlier versions refused, is is_extended().
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
   bool operator==(const GenerationStart&) const = default;
 };
 

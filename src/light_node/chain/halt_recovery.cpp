@@ -9,6 +9,15 @@ namespace {
 
 constexpr uint64_t starts_generation_bit = uint64_t{1} << 63;
 
+/// Calls `visit` with each encoded field of `block`.
+template <typename Block, typename Visitor>
+void visit_encoded_fields(Block& block, bool is_extended, const Visitor& visit) {
+  constexpr size_t unextended_field_count = 6;
+  boost::pfr::for_each_field(block, [&](auto& field, size_t index) {
+    if (is_extended || index < unextended_field_count) visit(field);
+  });
+}
+
 Hash hash_survey(const ChainContext& chain, const Survey& survey) {
   return hash_values(HashDomain("proofledger survey"), chain.chain_id, survey);
 }
@@ -50,6 +59,26 @@ void HaltRecovery::decode_from(Reader& reader) {
   reader.read(lock);
   reader.read(process_ids);
   reader.read(locked_block);
+}
+
+void StoredBlockList::encode_to(Writer& writer) const {
+  writer.write(static_cast<uint8_t>((is_complete ? 1 : 0) | (is_extended ? 2 : 0)));
+  writer.write(static_cast<uint32_t>(blocks.size()));
+  for (const StoredBlock& block : blocks) {
+    visit_encoded_fields(block, is_extended, [&](const auto& field) { writer.write(field); });
+  }
+  writer.write(account_count);
+}
+
+void StoredBlockList::decode_from(Reader& reader) {
+  const auto flags = reader.read<uint8_t>();
+  if (flags > 3) reader.fail("the flags of a list of stored blocks are unknown");
+  *this = {.is_complete = (flags & 1) != 0, .is_extended = (flags & 2) != 0};
+  const auto block_count = reader.read<uint32_t>();
+  while (blocks.size() < block_count && !reader.has_failed()) {
+    visit_encoded_fields(blocks.emplace_back(), is_extended, [&](auto& field) { reader.read(field); });
+  }
+  reader.read(account_count);
 }
 
 Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery) {

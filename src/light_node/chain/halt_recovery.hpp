@@ -95,6 +95,10 @@ struct StoredBlock {
   uint32_t added_account_count = 0;
   /// The lowest id that its transactions affect, of those from StoredBlockList::account_count on.
   uint32_t first_new_target = UINT32_MAX;
+  /// It has a change of the membership or the registry.
+  bool has_governance_change = false;
+  /// Set from rules version 4 on, where it replaces first_new_target.
+  std::optional<uint32_t> certified_account_count;
 };
 
 struct StoredBlockList {
@@ -103,6 +107,13 @@ struct StoredBlockList {
   std::vector<StoredBlock> blocks;
   /// Of the holder's finalized state when it read the blocks.
   uint32_t account_count = 0;
+  /// False for a holder of release 0.3, whose cluster this release's command must also recover. It sends neither of
+  /// the last two fields of a block, and cannot decode an extended GenerationStart.
+  bool is_extended = false;
+
+  /// `is_extended` is bit 1 of the byte of `is_complete`.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 /// The final chain of a replica, as a restored holder sees it.

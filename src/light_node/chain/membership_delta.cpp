@@ -234,8 +234,12 @@ bool exceeds_earlier_voting_key_limit(const Membership& current, const Membershi
   return list_new_voting_keys(current, delta).size() > earlier_new_voting_key_count_max;
 }
 
-Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta) {
-  return hash_values(HashDomain("proofledger governance"), chain_id, delta);
+Hash bind_claim_to_generation(const Hash& claim, uint64_t generation) {
+  return generation == 0 ? claim : hash_values(HashDomain("proofledger generation claim"), generation, claim);
+}
+
+Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta, uint64_t generation) {
+  return bind_claim_to_generation(hash_values(HashDomain("proofledger governance"), chain_id, delta), generation);
 }
 
 Status verify_governance_claim(const Membership& membership, const Hash& claim,
@@ -262,10 +266,11 @@ Status verify_governance_claim(const Membership& membership, const Hash& claim,
   return {};
 }
 
-Status verify_governance_signatures(const Hash& chain_id, const Membership& membership,
-                                    const MembershipChange& change) {
+Status verify_governance_signatures(const Hash& chain_id, const Membership& membership, const MembershipChange& change,
+                                    uint64_t generation) {
   PROOFLEDGER_RETURN_IF_ERROR(check_delta_epoch(membership, change.delta));
-  return verify_governance_claim(membership, hash_governance_claim(chain_id, change.delta), change.signatures);
+  return verify_governance_claim(membership, hash_governance_claim(chain_id, change.delta, generation),
+                                 change.signatures);
 }
 
 }  // namespace proofledger

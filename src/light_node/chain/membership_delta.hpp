@@ -100,14 +100,19 @@ struct MembershipChange {
   bool operator==(const MembershipChange&) const = default;
 };
 
-/// Returns the message that governance keys sign. The delta names its epoch, so a signature applies at most once.
-Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta);
+/// Returns `claim` if `generation` is 0, and otherwise a message that is valid in no other generation.
+Hash bind_claim_to_generation(const Hash& claim, uint64_t generation);
+
+/// Returns the message that governance keys sign. The delta names its epoch, so a signature applies at most once in
+/// `generation`, which is that of get_governance_generation().
+Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta, uint64_t generation = 0);
 
 /// Checks that at least the threshold of the governance keys signed `claim`, in strictly ascending order of key_index.
 Status verify_governance_claim(const Membership& membership, const Hash& claim,
                                std::span<const GovernanceSignature> signatures);
 
 /// Checks that `change` is for the epoch of `membership`, and that at least its threshold of governance keys signed it.
-Status verify_governance_signatures(const Hash& chain_id, const Membership& membership, const MembershipChange& change);
+Status verify_governance_signatures(const Hash& chain_id, const Membership& membership, const MembershipChange& change,
+                                    uint64_t generation);
 
 }  // namespace proofledger

@@ -35,6 +35,8 @@ class EpochSwitch final : public Node, private Scheduler {
   explicit EpochSwitch(Dependencies dependencies);
 
   void start_engine();
+  /// See RecoveryExchange.
+  bool is_named(const GenerationStart& start) const { return recovery_ && recovery_->is_named(start); }
 
   void on_connected(NodeId peer) override;
   void on_disconnected(NodeId peer) override;

@@ -19,20 +19,21 @@ void RecoveryExchange::remove_peer(NodeId peer) {
 }
 
 Status RecoveryExchange::handle_message(NodeId peer, const HaltMessage& message) {
-  return std::visit(Overloaded{[&](const SignedSurvey& survey) { return handle_survey(peer, survey); },
-                               [&](const SignedReport& report) { return handle_report(report); },
-                               [&](const SignedRecovery& recovery) { return handle_recovery(peer, recovery); },
-                               [&](const RecoveryAnnouncement& announcement) {
-                                 handle_announcement(peer, announcement);
-                                 return Status();
-                               },
-                               [&](const GenerationRequest& request) {
-                                 handle_generation_request(peer, request);
-                                 return Status();
-                               },
-                               [](const GenerationAnnouncement&) { return Status(); },
-                               [](const RecoveryRefusal&) { return Status(); }},
-                    message);
+  return std::visit(
+      Overloaded{[&](const SignedSurvey& survey) { return handle_survey(peer, survey); },
+                 [&](const SignedReport& report) { return handle_report(report); },
+                 [&](const SignedRecovery& recovery) { return handle_recovery(peer, recovery); },
+                 [&](const RecoveryAnnouncement& announcement) {
+                   handle_announcement(peer, announcement);
+                   return Status();
+                 },
+                 [&](const GenerationRequest& request) {
+                   handle_generation_request(peer, request);
+                   return Status();
+                 },
+                 [](const GenerationAnnouncement&) { return Status(); },
+                 [](const RecoveryRefusal&) { return Status(); }, [](const ProcessUnnamed&) { return Status(); }},
+      message);
 }
 
 Status RecoveryExchange::handle_survey(NodeId peer, const SignedSurvey& signed_survey) {
@@ -90,15 +91,21 @@ void RecoveryExchange::handle_announcement(NodeId peer, const RecoveryAnnounceme
   }
 }
 
+bool RecoveryExchange::is_named(const GenerationStart& start) const {
+  return process_id_ && std::ranges::count(start.holder_process_ids, *process_id_) != 0;
+}
+
 void RecoveryExchange::handle_generation_request(NodeId peer, const GenerationRequest& request) const {
   const auto& [runtime, chain, identity_key, engine] = dependencies_;
   if (request.recovery_epoch < chain->membership.epoch) return;
   const GenerationStart& start = request.operation.start;
-  if (start.generation.number > engine.get_generation_number() && is_start_outdated(engine.get_follower(), start)) {
-    return send_message(peer, encode_halt_message(RecoveryRefusal{start.generation.number}));
+  if (const uint64_t number = start.generation.number; number > engine.get_generation_number()) {
+    if (is_start_outdated(engine.get_follower(), start)) {
+      return send_message(peer, encode_halt_message(RecoveryRefusal{number}));
+    }
+    if (!is_named(start)) return send_message(peer, encode_halt_message(ProcessUnnamed{number}));
+    engine.adopt_generation_start(request.operation);
   }
-  // A start of a later epoch has blocks that this holder cannot compare yet. Its peers pass it on.
-  if (request.recovery_epoch == chain->membership.epoch) engine.adopt_generation_start(request.operation);
   send_message(peer, encode_halt_message(GenerationAnnouncement{engine.get_generation_number()}));
 }
 

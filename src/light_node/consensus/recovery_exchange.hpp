@@ -29,6 +29,8 @@ class RecoveryExchange {
   void remove_peer(NodeId peer);
   /// `peer` is a client or an added member.
   Status handle_message(NodeId peer, const HaltMessage& message);
+  /// Returns true if the draft of `start` has surveyed this process, and so this chain.
+  bool is_named(const GenerationStart& start) const;
 
  private:
   struct OpenSurvey {

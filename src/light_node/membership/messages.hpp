@@ -49,8 +49,13 @@ struct RecoveryRefusal {
   View view_floor = 0;
 };
 
+/// A holder's answer to a GenerationRequest whose start does not name its process. It takes that start only from peers.
+struct ProcessUnnamed {
+  uint64_t number = 0;
+};
+
 using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery, GenerationRequest,
-                                 GenerationAnnouncement, RecoveryRefusal>;
+                                 GenerationAnnouncement, RecoveryRefusal, ProcessUnnamed>;
 using MembershipMessage = std::variant<EpochStatus, HandoverBatch, HaltMessage, HandoverRefutation>;
 
 inline SharedBytes encode_halt_message(HaltMessage message) {

@@ -27,6 +27,7 @@ const std::vector<CatalogEntry> catalog{
     {"last_header_epoch", "Epoch of the last final header on the node's disk"},
     {"is_member", "1 if the node's key is in the membership"},
     {"generation", "The number of the final state's generation; 0 until a recovery declares a possible loss"},
+    {"payments_suspended", "1 from a recovery that may have lost blocks until governance resumes payments"},
     {"generation_pending", "1 from a recovery that may have lost blocks until its generation is final"},
     {"conflict_height", "Lowest height at which a client has proven another final header; 0 without one"},
     {"declared_conflicts_total", "Reports of final headers whose loss a generation has declared"},

@@ -35,7 +35,10 @@ inline constexpr size_t first_omitted_json_field<Registry> = 3;
 BOOST_DESCRIBE_STRUCT(RegistryDelta, (), (epoch, sequence, currencies, grants, revocations))
 BOOST_DESCRIBE_STRUCT(ChangeRegistry, (), (delta, signatures))
 BOOST_DESCRIBE_STRUCT(BlockKey, (), (height, ordering_id))
-BOOST_DESCRIBE_STRUCT(GenerationStart, (), (generation, placeholder_count, kept_tip, trusted_height))
+BOOST_DESCRIBE_STRUCT(GenerationStart, (),
+                      (generation, placeholder_count, kept_tip, trusted_height, suspends_payments, holder_process_ids))
+template <>
+inline constexpr size_t first_omitted_json_field<GenerationStart> = 4;
 BOOST_DESCRIBE_STRUCT(StartGeneration, (), (start, signatures))
 
 }  // namespace proofledger

@@ -99,12 +99,12 @@ void AccountStore::execute(const Block& block, size_t count, TransitionContext& 
 
 const GenerationStart* AccountStore::execute_generation_start(const Block& block, const TransitionContext& context) {
   const GenerationStart* start = evaluate_generation_start(block.descriptor, block.transactions, context, registry_);
-  if (start != nullptr) start_generation(*start);
+  if (start != nullptr) start_generation(*start, block.descriptor);
   return start;
 }
 
-void AccountStore::start_generation(const GenerationStart& start) {
-  apply_generation_start(registry_, start, get_account_count());
+void AccountStore::start_generation(const GenerationStart& start, const BlockDescriptor& descriptor) {
+  apply_generation_start(registry_, start, descriptor, get_account_count());
   const AccountRecord placeholder = make_placeholder_record();
   for (uint32_t index = 0; index < start.placeholder_count; ++index) {
     records_.push_back(placeholder);
@@ -120,14 +120,14 @@ void AccountStore::apply(ExecutedSpan executed) {
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome != nullptr) apply_transaction(executed.transactions[index], *outcome, executed.descriptor);
   }
-  if (executed.generation_start != nullptr) start_generation(*executed.generation_start);
+  if (executed.generation_start != nullptr) start_generation(*executed.generation_start, executed.descriptor);
 }
 
 void AccountStore::revert(ExecutedSpan executed) {
   ids_.select_block(executed.descriptor.height);
   if (executed.generation_start != nullptr) {
     remove_accounts(executed.generation_start->placeholder_count);
-    revert_generation_start(registry_);
+    revert_generation_start(registry_, executed.were_payments_suspended);
   }
   size_t outcome_count = 0;
   for (size_t index = executed.transactions.size(); index-- > 0;) {

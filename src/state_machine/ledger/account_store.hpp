@@ -16,10 +16,12 @@ struct ExecutedSpan {
   std::span<const ExecutionResult> results;
   /// Set if the span is the only transaction of a block that starts a generation.
   const GenerationStart* generation_start = nullptr;
+  /// Before that start.
+  bool were_payments_suspended = false;
 
   ExecutedSpan get_subspan(size_t begin, size_t end) const {
     return {descriptor, transactions.subspan(begin, end - begin), results.subspan(begin, end - begin),
-            begin < end ? generation_start : nullptr};
+            begin < end ? generation_start : nullptr, were_payments_suspended};
   }
 
   /// Calls visit(transaction, outcome) for each transaction that has an outcome, in order.
@@ -32,8 +34,8 @@ struct ExecutedSpan {
 };
 
 inline ExecutedSpan get_executed_span(const ExecutedBlock& executed) {
-  return {executed.block->descriptor, executed.block->transactions, executed.results.results,
-          executed.generation_start};
+  return {executed.block->descriptor, executed.block->transactions, executed.results.results, executed.generation_start,
+          executed.were_payments_suspended};
 }
 
 /// All accounts, their ids and the registry in two versions: current and finalized. A rollback can stop at any
@@ -124,7 +126,7 @@ class AccountStore {
   StateReader make_reader() const;
   auto make_writer();
   void apply_transaction(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor);
-  void start_generation(const GenerationStart& start);
+  void start_generation(const GenerationStart& start, const BlockDescriptor& descriptor);
   void remove_accounts(uint32_t count);
   void prefetch_keys(std::span<const Transaction> transactions) const;
   void prefetch_records(std::span<const Transaction> transactions) const;

@@ -6,10 +6,10 @@ namespace proofledger {
 
 const char* get_skip_reason_name(SkipReason reason) {
   static constexpr std::array names = {
-      "unknown_sender",       "nonce_used",       "expired",         "wrong_key",
-      "nonce_ranges_full",    "invalid_fields",   "not_authorized",  "attempt_used",
-      "attempt_not_open",     "wrong_generation", "import_required", "format_not_accepted",
-      "account_not_certified"};
+      "unknown_sender",        "nonce_used",        "expired",         "wrong_key",
+      "nonce_ranges_full",     "invalid_fields",    "not_authorized",  "attempt_used",
+      "attempt_not_open",      "wrong_generation",  "import_required", "format_not_accepted",
+      "account_not_certified", "payments_suspended"};
   static_assert(names.size() == static_cast<size_t>(get_last_enumerator(SkipReason())) + 1);
   return names.at(static_cast<size_t>(reason));
 }

@@ -43,9 +43,11 @@ enum class SkipReason : uint8_t {
   format_not_accepted,
   /// It names an existing account, other than its sender, at or above the block's certified_account_count.
   account_not_certified,
+  /// See awaits_resumed_payments().
+  payments_suspended,
 };
 constexpr SkipReason get_last_enumerator(SkipReason) {
-  return SkipReason::account_not_certified;
+  return SkipReason::payments_suspended;
 }
 
 /// Returns the enumerator's name.

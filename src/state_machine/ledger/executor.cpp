@@ -52,6 +52,8 @@ class SequentialExecutor final : public Executor {
     initial_registry_ = registry;
   }
 
+  void reserve_accounts(uint32_t account_count) override { store_.reserve_accounts(account_count); }
+
   void append_accounts(std::span<const Account> accounts) override {
     store_.append_accounts(accounts);
     for (const Account& account : accounts) initial_totals_.add_balance(account.currency, account.balance);
@@ -94,6 +96,7 @@ class SequentialExecutor final : public Executor {
     const auto pause = pause_execution();
     const std::shared_ptr<RunningBlock> running = std::move(running_);
     execute_transactions(*running, SIZE_MAX);
+    running->executed->were_payments_suspended = get_executed_registry().are_payments_suspended();
     running->executed->generation_start = store_.execute_generation_start(*running->executed->block, running->context);
     if (running->context.membership == nullptr) record_membership_change(*running->executed);
     return tail_.emplace_back(std::move(running->executed));

@@ -31,6 +31,8 @@ struct ExecutedBlock {
   std::optional<uint32_t> change_index;
   /// Set if the block starts a generation. It points into `block`.
   const GenerationStart* generation_start = nullptr;
+  /// Before that start, for its rollback.
+  bool were_payments_suspended = false;
 };
 using ExecutedBlockPtr = std::shared_ptr<const ExecutedBlock>;
 
@@ -57,6 +59,8 @@ class Executor {
                                           std::shared_ptr<const IdStore> id_store);
   virtual ~Executor() = default;
 
+  /// See AccountStore::reserve_accounts().
+  virtual void reserve_accounts(uint32_t account_count) = 0;
   /// Loads the next accounts of the initial state. Only before the first execute_block().
   virtual void append_accounts(std::span<const Account> accounts) = 0;
   /// Replaces the genesis registry in the initial state. Only before the first execute_block().

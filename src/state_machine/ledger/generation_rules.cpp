@@ -26,6 +26,7 @@ const GenerationStart* evaluate_generation_start(const BlockDescriptor& descript
   const StartGeneration* operation = find_generation_operation(descriptor, transactions);
   if (operation == nullptr) return nullptr;
   const GenerationStart& start = operation->start;
+  if (start.is_extended() && descriptor.rules_version < RulesVersion::version_4) return nullptr;
   const bool is_valid =
       start.generation.number > registry.get_generation() && registry.generations.size() < generation_count_max &&
       context.account_count != 0 && start.placeholder_count <= UINT32_MAX - context.account_count &&
@@ -33,16 +34,33 @@ const GenerationStart* evaluate_generation_start(const BlockDescriptor& descript
   return is_valid ? &start : nullptr;
 }
 
-void apply_generation_start(Registry& registry, const GenerationStart& start, uint32_t account_count) {
+void apply_generation_start(Registry& registry, const GenerationStart& start, const BlockDescriptor& descriptor,
+                            uint32_t account_count) {
   ++registry.sequence;
   Generation& generation = registry.generations.emplace_back(start.generation);
-  generation.retired_account_count = std::min(
-      generation.retired_account_count, account_count - std::min(account_count, generation.first_retired_account));
+  uint32_t& first_account = generation.first_retired_account;
+  const auto end_account = static_cast<uint32_t>(
+      std::min<uint64_t>(uint64_t{first_account} + generation.retired_account_count, account_count));
+  // Only certified accounts have been paid, so a start that comes late retires none that a payer relies on.
+  first_account = std::max(first_account, std::min(descriptor.certified_account_count, end_account));
+  generation.retired_account_count = end_account - std::min(end_account, first_account);
+  if (start.suspends_payments && !registry.are_payments_suspended()) registry.roles.push_back(payment_suspension);
 }
 
-void revert_generation_start(Registry& registry) {
+void revert_generation_start(Registry& registry, bool were_payments_suspended) {
+  if (registry.are_payments_suspended() && !were_payments_suspended) registry.roles.pop_back();
   registry.generations.pop_back();
   --registry.sequence;
+}
+
+bool awaits_resumed_payments(const Operation& operation) {
+  return visit_operation(
+      operation, [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return true; },
+      []<ReservationKind Kind>(const Kind&) { return std::is_same_v<Kind, Reserve>; },
+      []<ControlKind Kind>(const Kind&) { return OneOf<Kind, RequestRecovery, CompleteRecovery>; },
+      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
+                     StartGeneration> auto&) { return false; },
+      [](const IdMaintenance auto&) { return false; });
 }
 
 AccountId find_first_target(const Transaction& transaction, AccountId first_account) {

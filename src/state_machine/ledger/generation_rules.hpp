@@ -25,8 +25,13 @@ const GenerationStart* evaluate_generation_start(const BlockDescriptor& descript
 
 // The caller also appends or removes start.placeholder_count copies of make_placeholder_record(), which
 // `account_count` excludes.
-void apply_generation_start(Registry& registry, const GenerationStart& start, uint32_t account_count);
-void revert_generation_start(Registry& registry);
+void apply_generation_start(Registry& registry, const GenerationStart& start, const BlockDescriptor& descriptor,
+                            uint32_t account_count);
+void revert_generation_start(Registry& registry, bool were_payments_suspended);
+
+/// Returns true if `operation` is skipped while payments are suspended. Everything that withdraws authority executes,
+/// and so do captures, whose reservations expire.
+bool awaits_resumed_payments(const Operation& operation);
 
 /// Returns the lowest id from `first_account` on, other than the sender's, that `transaction` affects if it applies, or
 /// UINT32_MAX. A sender proves by its key which account it means; any other account is named only by its id.

@@ -75,6 +75,8 @@ Status check_size_limits(const ImportIds& import) {
 }
 
 Status check_size_limits(const StartGeneration& generation) {
+  PROOFLEDGER_RETURN_IF_ERROR(
+      check_count("start.holder_process_ids", generation.start.holder_process_ids.size(), producer_count_max));
   return check_count("signatures", generation.signatures.size(), governance_key_count_max);
 }
 

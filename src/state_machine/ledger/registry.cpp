@@ -22,6 +22,10 @@ void toggle_roles(Registry& registry, std::span<const RoleAssignment> assignment
   registry.roles = std::move(roles);
 }
 
+size_t count_roles(const Registry& registry) {
+  return registry.roles.size() - (registry.are_payments_suspended() ? 1 : 0);
+}
+
 Status check_assignments(std::string_view name, std::span<const RoleAssignment> assignments, const Registry& registry) {
   if (!is_strictly_ascending(assignments)) {
     return make_error(delta_error_code, "{} is not strictly ascending by role, account_id and currency", name);
@@ -101,7 +105,7 @@ std::optional<Hash> hash_registry(const Registry& registry) {
 Status validate_registry(const Registry& registry, const Genesis& genesis) {
   // The later checks take time in proportion to the product of the two counts.
   const size_t currency_count_max = std::max(registry_currency_count_max, genesis.currencies.size());
-  if (registry.currencies.size() > currency_count_max || registry.roles.size() > registry_role_count_max) {
+  if (registry.currencies.size() > currency_count_max || count_roles(registry) > registry_role_count_max) {
     return make_error("registry_invalid", "the registry has {} currencies and {} roles, expected at most {} and {}",
                       registry.currencies.size(), registry.roles.size(), currency_count_max, registry_role_count_max);
   }
@@ -118,8 +122,12 @@ Status validate_registry(const Registry& registry, const Genesis& genesis) {
   return {};
 }
 
-Hash hash_governance_claim(const Hash& chain_id, const RegistryDelta& delta) {
-  return hash_values(HashDomain("proofledger registry change"), chain_id, delta);
+uint64_t get_governance_generation(const Membership& membership, const Registry& registry) {
+  return membership.release > initial_release || registry.are_payments_suspended() ? registry.get_generation() : 0;
+}
+
+Hash hash_governance_claim(const Hash& chain_id, const RegistryDelta& delta, uint64_t generation) {
+  return bind_claim_to_generation(hash_values(HashDomain("proofledger registry change"), chain_id, delta), generation);
 }
 
 Status check_registry_delta(const Registry& registry, const RegistryDelta& delta) {
@@ -135,7 +143,7 @@ Status check_registry_delta(const Registry& registry, const RegistryDelta& delta
   PROOFLEDGER_RETURN_IF_ERROR(check_presence(delta.revocations, registry, /*is_expected=*/true));
   apply_registry_delta(next, {.grants = delta.grants, .revocations = delta.revocations});
   if ((!delta.currencies.empty() && next.currencies.size() > registry_currency_count_max) ||
-      next.roles.size() > registry_role_count_max) {
+      count_roles(next) > registry_role_count_max) {
     return make_error(delta_error_code, "the result has {} currencies and {} roles, expected at most {} and {}",
                       next.currencies.size(), next.roles.size(), registry_currency_count_max, registry_role_count_max);
   }

@@ -24,6 +24,10 @@ struct RoleAssignment {
   auto operator<=>(const RoleAssignment&) const = default;
 };
 
+/// Is among the roles while payments are suspended: a generation adds it, and governance revokes it. No account has
+/// this id. It is a role because released clients hash the registry, and would refuse a new field.
+inline constexpr RoleAssignment payment_suspension{Role::compliance_authority, UINT32_MAX};
+
 struct Registry {
   /// The number of registry changes with an outcome, and of generations. While it is 0, the registry is that of the
   /// genesis.
@@ -38,6 +42,7 @@ struct Registry {
   /// Returns the number that format 2 transactions must carry.
   uint64_t get_generation() const { return generations.empty() ? 0 : generations.back().number; }
   bool are_openings_suspended() const { return !generations.empty() && generations.back().suspends_openings; }
+  bool are_payments_suspended() const { return !roles.empty() && roles.back() == payment_suspension; }
   /// Returns true if a generation has retired the account, which can then pay but not be paid.
   bool is_retired(AccountId account_id) const;
   /// Returns null for an unknown code.
@@ -50,6 +55,7 @@ struct Registry {
 };
 
 inline constexpr size_t registry_currency_count_max = 512;
+/// Without payment_suspension.
 inline constexpr size_t registry_role_count_max = 1024;
 
 Registry make_genesis_registry(const Genesis& genesis);
@@ -83,8 +89,12 @@ struct RegistryDelta {
 /// For each list of a RegistryDelta.
 inline constexpr size_t registry_delta_entry_count_max = 64;
 
+/// Returns the generation that the signatures of membership and registry changes must name, so that none from a lost
+/// chain or a copy of the cluster applies. It is 0 wherever the programs of release 0.3 may have executed the block.
+uint64_t get_governance_generation(const Membership& membership, const Registry& registry);
+
 /// Returns the message that governance keys sign.
-Hash hash_governance_claim(const Hash& chain_id, const RegistryDelta& delta);
+Hash hash_governance_claim(const Hash& chain_id, const RegistryDelta& delta, uint64_t generation = 0);
 
 /// Checks all that depends on `registry` alone: not the epoch, the accounts' existence or their registrar flags.
 Status check_registry_delta(const Registry& registry, const RegistryDelta& delta);

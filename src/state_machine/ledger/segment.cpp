@@ -71,7 +71,7 @@ class PartialState {
     const GenerationStart* start =
         evaluate_generation_start(witness.descriptor, witness.transactions, context, registry_);
     if (start == nullptr) return;
-    apply_generation_start(registry_, *start, account_count_);
+    apply_generation_start(registry_, *start, witness.descriptor, account_count_);
     placeholder_count_ = start->placeholder_count;
   }
 

@@ -79,8 +79,21 @@ bool is_expired(const Transaction& transaction, const TransitionContext& context
 // A change that is unauthorized or invalid has no outcome, so that only the governance keys can put one in an honest
 // block.
 
-std::optional<SkipReason> check_membership_change(const MembershipChange& change, const TransitionContext& context) {
-  if (context.membership == nullptr || !verify_governance_signatures(context.chain_id, *context.membership, change)) {
+/// Returns the generation that governance must have signed, or nothing if `transaction` can carry no change. One of
+/// format 1 names no generation, so ChangeGuard could not check its signatures before execution.
+std::optional<uint64_t> find_signed_generation(const Transaction& transaction, const TransitionContext& context,
+                                               const Registry& registry) {
+  if (context.membership == nullptr) return std::nullopt;
+  const uint64_t generation = get_governance_generation(*context.membership, registry);
+  if (generation != 0 && transaction.format == TransactionFormat::version_1) return std::nullopt;
+  return generation;
+}
+
+std::optional<SkipReason> check_membership_change(const Transaction& transaction, const TransitionContext& context,
+                                                  const Registry& registry) {
+  const MembershipChange& change = *find_membership_change(transaction);
+  const std::optional<uint64_t> generation = find_signed_generation(transaction, context, registry);
+  if (!generation || !verify_governance_signatures(context.chain_id, *context.membership, change, *generation)) {
     return SkipReason::not_authorized;
   }
   const Result<Membership> next = apply_membership_delta(*context.membership, change.delta);
@@ -105,12 +118,12 @@ bool have_registrar_flag(std::span<const RoleAssignment> assignments, bool is_ex
   });
 }
 
-std::optional<SkipReason> check_registry_change(const ChangeRegistry& change, const TransitionContext& context,
-                                                const StateReader& state) {
+std::optional<SkipReason> check_registry_change(const Transaction& transaction, const ChangeRegistry& change,
+                                                const TransitionContext& context, const StateReader& state) {
   const RegistryDelta& delta = change.delta;
-  if (context.membership == nullptr || delta.epoch != context.membership->epoch ||
-      delta.sequence != state.registry.sequence ||
-      !verify_governance_claim(*context.membership, hash_governance_claim(context.chain_id, delta),
+  const std::optional<uint64_t> generation = find_signed_generation(transaction, context, state.registry);
+  if (!generation || delta.epoch != context.membership->epoch || delta.sequence != state.registry.sequence ||
+      !verify_governance_claim(*context.membership, hash_governance_claim(context.chain_id, delta, *generation),
                                change.signatures)) {
     return SkipReason::not_authorized;
   }
@@ -204,9 +217,12 @@ Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionConte
     return assignment.account_id < context.account_count;
   };
   const auto is_retired = [&](const RoleAssignment& assignment) { return registry.is_retired(assignment.account_id); };
+  const auto is_revocable = [&](const RoleAssignment& assignment) {
+    return assignment == payment_suspension || has_account(assignment);
+  };
   const bool has_accounts = std::ranges::all_of(delta.grants, has_account) &&
                             std::ranges::none_of(delta.grants, is_retired) &&
-                            std::ranges::all_of(delta.revocations, has_account);
+                            std::ranges::all_of(delta.revocations, is_revocable);
   return has_accounts ? Outcome::applied : Outcome::unknown_account;
 }
 
@@ -281,10 +297,13 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       find_first_target(transaction, context.certified_account_count) < context.account_count) [[unlikely]] {
     return SkipReason::account_not_certified;
   }
+  if (state.registry.are_payments_suspended() && awaits_resumed_payments(transaction.operation)) [[unlikely]] {
+    return SkipReason::payments_suspended;
+  }
   return visit_operation(
       transaction.operation,
-      [&](const ChangeMembership& operation) { return check_membership_change(*operation.change, context); },
-      [&](const ChangeRegistry& change) { return check_registry_change(change, context, state); },
+      [&](const ChangeMembership&) { return check_membership_change(transaction, context, state.registry); },
+      [&](const ChangeRegistry& change) { return check_registry_change(transaction, change, context, state); },
       [&](const ExpireReservation& expiry) { return check_expiry(expiry.reservation, context, state); },
       [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, AtomicTransfer, Issue, Redeem,
                      SetFrozen, StartGeneration, Reserve, CaptureReservation, VoidReservation> auto&) {

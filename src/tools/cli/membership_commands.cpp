@@ -91,6 +91,7 @@ CommandOutput describe_draft(const ChangeDraft& draft) {
   const ChangeReview review = review_change(draft);
   CommandOutput output{.json = {{"chain_id", format_hex(draft.file.chain_id)},
                                 {"epoch", membership.epoch},
+                                {"generation", draft.file.generation},
                                 {"digest", format_hex(draft.compute_digest())}}};
   output.text = format_members(output.json) + "This change ends the epoch.\n";
   for (const std::string& effect : review.effects) output.text += fmt::format("- {}\n", effect);
@@ -141,8 +142,7 @@ Status add_absent_validators(const ChainContext& chain, const std::vector<std::s
 /// The signatures may be days old, so the readiness is checked again.
 Status prepare_activation(const MembershipOptions& options, const EpochSource& epochs, ChangeDraft draft) {
   PROOFLEDGER_RETURN_IF_ERROR(check_epoch_open(epochs, draft.file.change.delta));
-  PROOFLEDGER_RETURN_IF_ERROR(
-      verify_governance_signatures(draft.file.chain_id, draft.chain->membership, draft.file.change));
+  PROOFLEDGER_RETURN_IF_ERROR(draft.verify_signatures());
   const auto urls = list_status_urls(options);
   PROOFLEDGER_RETURN_IF_ERROR(urls);
   if (urls->empty())
@@ -167,7 +167,7 @@ Result<CommandOutput> run_draft(const MembershipOptions& options) {
       PROOFLEDGER_RETURN_IF_ERROR(
           add_absent_validators(*client->get_epochs().get_chain(), *urls, options.absence_seconds_min * 1s, edit));
     }
-    return draft_change(client->get_epochs(), edit);
+    return draft_current_change(*client, edit);
   });
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   PROOFLEDGER_RETURN_IF_ERROR(query_status_urls(options, *urls, *draft));

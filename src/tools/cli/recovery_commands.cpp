@@ -37,6 +37,7 @@ struct RecoveryOptions {
   std::optional<uint32_t> highest_wallet_id;
   std::string kept_ordering_id;
   bool declares_loss = false;
+  bool allows_payments = false;
   uint32_t survey_seconds = 20;
   uint32_t timeout_seconds = 120;
 };
@@ -110,7 +111,8 @@ Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const Recove
   PROOFLEDGER_RETURN_IF_ERROR(tips);
   GenerationChoices choices{.placeholder_count = options.placeholder_count,
                             .declares_loss = options.declares_loss,
-                            .highest_account_id = options.highest_wallet_id};
+                            .highest_account_id = options.highest_wallet_id,
+                            .allows_payments = options.allows_payments};
   if (!options.kept_ordering_id.empty()) {
     const auto ordering_id = parse_fixed_hex<Hash>(options.kept_ordering_id);
     if (!ordering_id) return make_error("usage_invalid", "--keep-block: {}", ordering_id.error().message);
@@ -146,6 +148,7 @@ boost::json::object describe_chain(const StoredChain& chain) {
           {"first_height", chain.first_height},
           {"height", chain.tip.height},
           {"transaction_count", chain.transaction_count},
+          {"governance_heights", boost::json::value_from(chain.governance_heights)},
           {"holders", std::move(holders)}};
 }
 
@@ -156,7 +159,10 @@ void append_generation(CommandOutput& output, const GenerationStart& start, cons
       "It starts generation {}: blocks above height {} may have been lost, and {} account ids are skipped.\n",
       generation.number, generation.lock_height, start.placeholder_count);
   output.text +=
-      "Admit clients only after repeating the freezes, revocations, key changes and captures of lost blocks.\n";
+      start.suspends_payments
+          ? "It suspends payments. Repeat the freezes, revocations, key changes and captures of lost blocks, "
+            "then sign and submit \"registry draft --resume-payments\".\n"
+          : "It does not suspend payments, so the freezes and revocations of any lost block are void.\n";
   if (generation.suspends_openings) {
     output.text +=
         "No wallet can be opened until a recovery has --highest-wallet-id, the highest id that any registrar has ever "
@@ -172,12 +178,17 @@ void append_generation(CommandOutput& output, const GenerationStart& start, cons
     output.text += fmt::format("It keeps {} transactions in the stored blocks {} to {}, which have no certificate.\n",
                                kept.transaction_count, kept.first_height, kept.tip.height);
   }
+  if (!kept.governance_heights.empty()) {
+    output.text += fmt::format("The kept blocks {} have governance changes, which execute before the generation.\n",
+                               fmt::join(kept.governance_heights, ", "));
+  }
   boost::json::array dropped_chains;
   std::ranges::transform(review.dropped_chains, std::back_inserter(dropped_chains), describe_chain);
   output.json["generation"] = {{"number", generation.number},
                                {"lock_height", generation.lock_height},
                                {"placeholder_count", start.placeholder_count},
                                {"suspends_openings", generation.suspends_openings},
+                               {"suspends_payments", start.suspends_payments},
                                {"first_retired_wallet_id", std::move(first_retired_id)},
                                {"kept_chain", describe_chain(kept)},
                                {"dropped_chains", std::move(dropped_chains)}};
@@ -316,6 +327,8 @@ struct CommandBuilder {
         ->type_name("HEX");
     command.add_flag("--declare-loss", options->declares_loss,
                      "Start a generation in any case, as after a rollback of every disk");
+    command.add_flag("--allow-payments", options->allows_payments,
+                     "Do not suspend payments, because no lost block has frozen a wallet or revoked a key or role");
     add_list_option(command, "--status-urls", options->status_urls, "URL",
                     "URLs of nodes whose final blocks the recovery must keep (default: the cluster's)")
         ->delimiter(',');

@@ -37,6 +37,7 @@ struct RegistryOptions {
                                 {"--remove-registrar", Role::registrar, false},
                                 {"--add-compliance-authority", Role::compliance_authority, true},
                                 {"--remove-compliance-authority", Role::compliance_authority, false}};
+  bool resumes_payments = false;
   fs::path new_file;
   std::vector<fs::path> change_files;
   GovernanceSigningOptions signing;
@@ -73,12 +74,14 @@ Result<RegistryDelta> parse_delta(const RegistryOptions& options) {
       (option.is_grant ? delta.grants : delta.revocations).push_back(*assignment);
     }
   }
+  if (options.resumes_payments) delta.revocations.push_back(payment_suspension);
   return delta;
 }
 
 CommandOutput describe_registry(const RegistryAnswer& answer) {
-  const Registry& registry = answer.proof.registry;
+  Registry registry = answer.proof.registry;
   CommandOutput output{.json = {{"height", answer.finality.headers.front().height}, {"sequence", registry.sequence}}};
+  if (std::erase(registry.roles, payment_suspension) != 0) output.json["payments_suspended"] = true;
   boost::json::object& supplies = output.json["supply"].emplace_object();
   for (const Currency& currency : registry.currencies) {
     supplies[get_currency_code(currency)] = format_amount(currency.supply, currency.decimal_count);
@@ -101,6 +104,10 @@ CommandOutput describe_draft(const RegistryDraft& draft) {
   }
   for (const auto* assignments : {&delta.grants, &delta.revocations}) {
     for (const RoleAssignment& assignment : *assignments) {
+      if (assignments == &delta.revocations && assignment == payment_suspension) {
+        effects.emplace_back("payments resume");
+        continue;
+      }
       effects.push_back(fmt::format("wallet {} {} {}", assignment.account_id,
                                     assignments == &delta.grants ? "becomes" : "ceases to be",
                                     describe_role(assignment)));
@@ -108,6 +115,7 @@ CommandOutput describe_draft(const RegistryDraft& draft) {
   }
   CommandOutput output{.json = {{"chain_id", format_hex(draft.file.chain_id)},
                                 {"epoch", delta.epoch},
+                                {"generation", draft.file.generation},
                                 {"sequence", delta.sequence},
                                 {"digest", format_hex(draft.compute_digest())}}};
   output.text = fmt::format("{}- {}\n", format_members(output.json), fmt::join(effects, "\n- "));
@@ -170,6 +178,8 @@ Result<CommandOutput> run_apply(const RegistryOptions& options) {
 void add_delta_options(CLI::App& command, RegistryOptions& options) {
   add_connection_options(command, options.sender.connection);
   add_list_option(command, "--add-currency", options.currencies, "CODE:N", "A currency and its decimals");
+  command.add_flag("--resume-payments", options.resumes_payments,
+                   "End a recovery's suspension, once the freezes and revocations of its lost blocks are repeated");
   for (RoleOption& option : options.roles) {
     const bool has_currency = option.role == Role::issuer;
     add_list_option(command, option.name, option.values, has_currency ? "CODE:ID" : "ID",

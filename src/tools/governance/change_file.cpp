@@ -7,7 +7,9 @@
 
 namespace proofledger {
 
-BOOST_DESCRIBE_STRUCT(ChangeFile, (), (chain_id, change, offline_members, unready_members, handovers))
+BOOST_DESCRIBE_STRUCT(ChangeFile, (), (chain_id, change, offline_members, unready_members, handovers, generation))
+template <>
+inline constexpr size_t first_omitted_json_field<ChangeFile> = 5;
 
 namespace {
 
@@ -22,7 +24,8 @@ Result<ChangeDraft> verify_change(ChangeFile file, std::shared_ptr<const ChainCo
   PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(chain->membership, *next_membership));
   PROOFLEDGER_RETURN_IF_ERROR(check_quorum_continuity(chain->membership, file.change.delta));
   PROOFLEDGER_RETURN_IF_ERROR(verify_partial_signatures(
-      chain->membership, hash_governance_claim(file.chain_id, file.change.delta), file.change.signatures));
+      chain->membership, hash_governance_claim(file.chain_id, file.change.delta, file.generation),
+      file.change.signatures));
   return ChangeDraft{std::move(file), std::move(chain), std::move(*next_membership)};
 }
 
@@ -37,7 +40,7 @@ Status ChangeDraft::merge_signatures(const ChangeDraft& other) {
                                  other.file.change.signatures);
 }
 
-Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit& edit) {
+Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit& edit, uint64_t generation) {
   const std::shared_ptr<const ChainContext> chain = epochs.get_chain();
   auto next_membership = edit_membership(chain->membership, edit);
   PROOFLEDGER_RETURN_IF_ERROR(next_membership);
@@ -59,9 +62,11 @@ Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit
   if (delta == MembershipDelta{.epoch = delta.epoch} && !edit.is_withdrawal) {
     return make_error("change_empty", "the options change nothing in the membership of epoch {}", delta.epoch);
   }
-  return verify_change(
-      {.chain_id = chain->chain_id, .change = {.delta = delta}, .handovers = encode_handovers(epochs, delta.epoch)},
-      chain);
+  return verify_change({.chain_id = chain->chain_id,
+                        .change = {.delta = delta},
+                        .handovers = encode_handovers(epochs, delta.epoch),
+                        .generation = generation},
+                       chain);
 }
 
 std::string format_change_file(const ChangeFile& file) {

@@ -18,6 +18,8 @@ struct ChangeFile {
   std::optional<std::vector<std::string>> unready_members;
   /// The encoded hand-overs up to the delta's epoch, with which a signer derives its membership from the genesis.
   Bytes handovers;
+  /// See get_governance_generation().
+  uint64_t generation = 0;
 };
 
 /// A change that satisfies every rule and has only valid signatures, but possibly too few.
@@ -28,7 +30,11 @@ struct ChangeDraft {
   Membership next_membership;
 
   /// Returns the message that governance keys sign.
-  Hash compute_digest() const { return hash_governance_claim(file.chain_id, file.change.delta); }
+  Hash compute_digest() const { return hash_governance_claim(file.chain_id, file.change.delta, file.generation); }
+  /// Checks that the threshold of the governance keys has signed.
+  Status verify_signatures() const {
+    return verify_governance_signatures(file.chain_id, chain->membership, file.change, file.generation);
+  }
   /// Signing twice with one key has no effect. Fails with "governance_unauthorized" for any but a governance key.
   Status add_signature(const SigningKey& key);
   /// Takes the signatures of another copy of the change.
@@ -36,7 +42,7 @@ struct ChangeDraft {
 };
 
 /// Returns an unsigned change of the latest epoch.
-Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit& edit);
+Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit& edit, uint64_t generation = 0);
 
 std::string format_change_file(const ChangeFile& file);
 /// Verifies the file against `genesis` alone.

@@ -116,6 +116,13 @@ Status synchronize_epochs(Client& client, const ClientOptions& endpoints) {
   return wait_for_epoch(epochs, header.epoch + (is_last_of_epoch(*epochs.find_chain(header.epoch), header) ? 1 : 0));
 }
 
+Result<ChangeDraft> draft_current_change(Client& client, const MembershipEdit& edit) {
+  return client.prove_registry().and_then([&](const RegistryAnswer& answer) {
+    const EpochSource& epochs = client.get_epochs();
+    return draft_change(epochs, edit, get_governance_generation(epochs.get_chain()->membership, answer.proof.registry));
+  });
+}
+
 Status check_epoch_open(const EpochSource& epochs, const MembershipDelta& delta) {
   const std::vector<Handover> handovers = epochs.read_handovers(delta.epoch, 0);
   if (handovers.empty()) return {};
@@ -132,11 +139,15 @@ Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft) {
   const EpochSource& epochs = wallet.get_client().get_epochs();
   const MembershipChange& change = draft.file.change;
   PROOFLEDGER_RETURN_IF_ERROR(check_epoch_open(epochs, change.delta));
-  PROOFLEDGER_RETURN_IF_ERROR(verify_governance_signatures(draft.file.chain_id, draft.chain->membership, change));
+  PROOFLEDGER_RETURN_IF_ERROR(draft.verify_signatures());
   const auto result = wallet.send_new_operation(ChangeMembership{std::make_shared<const MembershipChange>(change)});
   if (!result) {
     PROOFLEDGER_RETURN_IF_ERROR(check_epoch_open(epochs, change.delta));
     Error error = result.error();
+    if (error.code == "not_authorized") {
+      return make_error("change_outdated", "the change is signed for generation {}, which has ended; draft it again",
+                        draft.file.generation);
+    }
     if (!change.delta.producers.empty() && error.message.find("not_ready") != std::string::npos) {
       error.message += "; producers defer the removal of a holder until the holders that stay have its blocks";
     }

@@ -11,6 +11,9 @@ namespace proofledger {
 /// `endpoints` has the addresses of the client's options.
 Status synchronize_epochs(Client& client, const ClientOptions& endpoints);
 
+/// Calls draft_change() with the generation of the final state.
+Result<ChangeDraft> draft_current_change(Client& client, const MembershipEdit& edit);
+
 /// Fails with "change_already_applied" or "change_outdated" if `epochs` has the end of the delta's epoch.
 Status check_epoch_open(const EpochSource& epochs, const MembershipDelta& delta);
 

@@ -56,7 +56,7 @@ Status check_draft(ChangeDraft draft, const std::vector<std::string>& accepted_w
 
 Result<ChangeDraft> sign_edit(const LocalGovernance& governance, MembershipEdit edit) {
   edit.is_development_cluster = true;
-  auto draft = draft_change(governance.wallet.get_client().get_epochs(), edit);
+  auto draft = draft_current_change(governance.wallet.get_client(), edit);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   std::set<std::string> unready_holders;
   // Without an answer, the draft has the warning offline_members_unknown.
@@ -66,8 +66,7 @@ Result<ChangeDraft> sign_edit(const LocalGovernance& governance, MembershipEdit 
   PROOFLEDGER_RETURN_IF_ERROR(check_draft(*draft, governance.accepted_warnings, unready_holders));
   for (const KeySeed& seed : governance.governance_keys)
     PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(SigningKey(seed)));
-  PROOFLEDGER_RETURN_IF_ERROR(
-      verify_governance_signatures(draft->file.chain_id, draft->chain->membership, draft->file.change));
+  PROOFLEDGER_RETURN_IF_ERROR(draft->verify_signatures());
   return draft;
 }
 

@@ -87,6 +87,10 @@ Status RecoveryClient::on_message(NodeId peer, Channel channel, ByteSpan message
       refusal && application_ && refusal->view_floor == application_->signed_recovery.recovery.view_floor) {
     application_->refusing_holders.insert(peer);
   }
+  if (const auto* unnamed = std::get_if<ProcessUnnamed>(halt_message);
+      unnamed && application_ && unnamed->number == application_->signed_recovery.recovery.view_floor) {
+    application_->unnamed_holders.insert(peer);
+  }
   if (const auto* earlier = std::get_if<SignedSurvey>(halt_message);
       earlier && drafting_ && earlier->survey.signer == drafting_->survey.signer &&
       verify_survey(*epochs_.get_chain(), *earlier)) {
@@ -185,16 +189,20 @@ Result<RecoveryDraft> RecoveryClient::build_draft() const {
 }
 
 void RecoveryClient::release_withheld_request(bool is_start_adopted) {
-  const std::map<NodeId, uint64_t>& numbers = application_->generation_numbers.value();
   const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+  std::set<NodeId> answering_holders = application_->unnamed_holders;
+  for (const NodeId holder : application_->generation_numbers.value() | std::views::keys) {
+    answering_holders.insert(holder);
+  }
   std::vector<uint32_t> holder_indexes;
-  for (const NodeId holder : numbers | std::views::keys) {
+  for (const NodeId holder : answering_holders) {
     if (chain->is_member(holder)) holder_indexes.push_back(holder.index);
   }
-  const bool have_all_answered = std::ranges::all_of(holders_, [&](NodeId holder) { return numbers.contains(holder); });
+  const bool have_all_answered = std::ranges::includes(answering_holders, holders_);
   const bool has_waited = runtime_.scheduler.get_time() >= application_->start_time + answer_timeout;
+  const size_t named_count = answering_holders.size() - application_->unnamed_holders.size();
   if (is_start_adopted || (application_->refusing_holders.empty() && (have_all_answered || has_waited) &&
-                           has_release_quorum(chain->membership, holder_indexes))) {
+                           has_release_quorum(chain->membership, holder_indexes) && can_spread_start(named_count))) {
     broadcast_request(std::exchange(application_->withheld_request, std::nullopt).value());
   }
 }
@@ -207,9 +215,13 @@ Status RecoveryClient::make_refusal_error() const {
                     format_node_id(*application_->refusing_holders.begin()), recovery.locked_block.key.height);
 }
 
+bool RecoveryClient::can_spread_start(size_t named_count) const {
+  return 3 * named_count >= count_members(epochs_.get_chain()->membership.producers);
+}
+
 std::optional<Status> RecoveryClient::advance_declaration() {
-  auto& [signed_recovery, on_done, generation_numbers, start_time, answers, withheld_request, refusing_holders] =
-      *application_;
+  auto& [signed_recovery, on_done, generation_numbers, start_time, answers, withheld_request, refusing_holders,
+         unnamed_holders] = *application_;
   const TimePoint now = runtime_.scheduler.get_time();
   const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
   const Membership& membership = chain->membership;
@@ -225,6 +237,13 @@ std::optional<Status> RecoveryClient::advance_declaration() {
   if (holder_indexes.empty() && !refusing_holders.empty() &&
       (has_waited || refusing_holders.size() == count_members(membership.producers))) {
     return make_refusal_error();
+  }
+  if (holder_indexes.empty() && has_waited &&
+      !can_spread_start(count_members(membership.producers) - unnamed_holders.size())) {
+    return make_error("recovery_outdated",
+                      "the recovery names no process of {} holders, such as {}: they have restarted since the draft, "
+                      "or it is of another copy of the cluster. If this chain still needs a recovery, draft again",
+                      unnamed_holders.size(), format_node_id(*unnamed_holders.begin()));
   }
   if (withheld_request) release_withheld_request(!holder_indexes.empty());
   if (holder_indexes.size() == count_members(membership.producers) ||

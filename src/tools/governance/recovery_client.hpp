@@ -35,7 +35,7 @@ class RecoveryClient final : public TransportHandler {
   /// Succeeds once a holder has confirmed the recovery, and the others have answered or had time to. It withholds the
   /// recovery until a release quorum has synced the draft's generation, because validators then vote for any leader.
   /// No holder gets the signed start before a release quorum has compared it with its chain. Fails with
-  /// "recovery_outdated" if a holder refuses what none has adopted.
+  /// "recovery_outdated" if none has adopted it, and one refuses it or at most f of the named processes run.
   void start_application(const RecoveryDraft& draft, Duration timeout, std::function<void(Status)> on_done);
 
   void on_connected(NodeId peer) override;
@@ -66,6 +66,7 @@ class RecoveryClient final : public TransportHandler {
     /// Set while the holders get only the start without its signatures.
     std::optional<GenerationRequest> withheld_request;
     std::set<NodeId> refusing_holders;
+    std::set<NodeId> unnamed_holders;
   };
 
   void connect_holders(const ChainContext& chain) const;
@@ -79,6 +80,8 @@ class RecoveryClient final : public TransportHandler {
   /// Sends the withheld request once the holders have answered without a refusal, or if one has the start already.
   void release_withheld_request(bool is_start_adopted);
   Status make_refusal_error() const;
+  /// Returns true if that many holders, which the start names, are the f + 1 from whom the others take it.
+  bool can_spread_start(size_t named_count) const;
   /// Sends the recovery once enough holders have synced its generation. Returns nothing, or an error.
   std::optional<Status> advance_declaration();
   std::optional<Status> find_application_result() const;

@@ -52,7 +52,9 @@ Status verify_generation(const RecoveryDraft& draft) {
   const std::optional<GenerationStart> start = draft.generation ? std::optional(draft.generation->start) : std::nullopt;
   GenerationChoices choices;
   if (start) {
-    choices = {.kept_ordering_id = start->kept_tip.ordering_id, .declares_loss = start->generation.lock_height == 0};
+    choices = {.kept_ordering_id = start->kept_tip.ordering_id,
+               .declares_loss = start->generation.lock_height == 0,
+               .allows_payments = !start->suspends_payments};
     if (!start->generation.suspends_openings) {
       choices.placeholder_count = std::min(start->placeholder_count, placeholder_count_max);
     }

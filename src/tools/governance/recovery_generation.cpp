@@ -32,6 +32,7 @@ struct ReportedBlock {
   uint32_t added_account_count = 0;
   /// The block affects no retired account with a lower id.
   uint32_t first_target = UINT32_MAX;
+  bool has_governance_change = false;
   bool has_child = false;
   /// An upper bound on the retired accounts that exist after the block.
   uint64_t retired_account_count = 0;
@@ -44,7 +45,8 @@ ReportedBlocks merge_stored_blocks(const ReportedRecovery& reported, uint32_t fi
   ReportedBlocks stored;
   for (const auto& [report, signature] : reported.reports) {
     const StoredBlockList& list = report.state.holder.stored_blocks;
-    for (const auto& [parent, link, timestamp_ms, transaction_count, added_count, first_new_target] : list.blocks) {
+    for (const auto& [parent, link, timestamp_ms, transaction_count, added_count, first_new_target,
+                      has_governance_change, certified_count] : list.blocks) {
       ReportedBlock& block = stored[compute_child_key(parent, link)];
       block.parent = parent;
       block.timestamp_ms = std::max(block.timestamp_ms, timestamp_ms);
@@ -52,6 +54,7 @@ ReportedBlocks merge_stored_blocks(const ReportedRecovery& reported, uint32_t fi
       block.added_account_count = std::max(block.added_account_count, added_count);
       const bool omits_retired_accounts = list.account_count > first_retired_account && transaction_count != 0;
       block.first_target = std::min(block.first_target, omits_retired_accounts ? 0 : first_new_target);
+      block.has_governance_change |= has_governance_change;
       block.holders.insert(report.node);
     }
   }
@@ -142,6 +145,18 @@ bool may_keep_abandoned_blocks(const ReportedRecovery& reported) {
   return are_witnesses_missing(reported) && !is_chain_running(reported);
 }
 
+/// Returns nothing if most of the reporting holders run release 0.3, which cannot decode an extended start.
+std::vector<Hash> list_holder_process_ids(const ReportedRecovery& reported) {
+  std::set<Hash> process_ids;
+  size_t holder_count = 0;
+  for (const auto& [report, signature] : reported.reports) {
+    holder_count += report.node.role == NodeRole::producer ? 1 : 0;
+    if (report.state.holder.stored_blocks.is_extended) process_ids.insert(report.process_id);
+  }
+  if (2 * process_ids.size() <= holder_count) return {};
+  return {process_ids.begin(), process_ids.end()};
+}
+
 /// Extends the retired accounts of `generation` to all that exist at its start, from `first_account` on.
 void retire_accounts(Generation& generation, uint32_t first_account) {
   if (generation.retired_account_count != 0 && generation.first_retired_account <= first_account) return;
@@ -193,6 +208,9 @@ StoredChain describe_chain(const ReportedBlocks& blocks, const BlockKey& tip, co
   for (BlockKey key = tip; !shared_keys.contains(key); key = blocks.at(key).parent) {
     chain.first_height = key.height;
     if (blocks.at(key).is_uncertain) chain.uncertain_height = key.height;
+    if (blocks.at(key).has_governance_change) {
+      chain.governance_heights.insert(chain.governance_heights.begin(), key.height);
+    }
     chain.transaction_count += blocks.at(key).transaction_count;
   }
   return chain;
@@ -256,6 +274,8 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
                                        .lock_header_hash = final_block.header_hash,
                                        .suspends_openings = is_new_loss,
                                        .keeps_certificates = pending_starts.empty() && is_chain_running(reported)}};
+  start.suspends_payments = choices.declares_loss || may_keep_abandoned_blocks(reported);
+  start.holder_process_ids = list_holder_process_ids(reported);
   Generation& generation = start.generation;
   if (may_keep_abandoned_blocks(reported)) {
     retire_accounts(generation, std::max(find_confirmed_value(reported, &HolderInventory::account_count),
@@ -272,7 +292,9 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
     generation.suspends_openings |= pending.suspends_openings;
     generation.keeps_certificates |= pending.keeps_certificates;
     start.placeholder_count = std::max(start.placeholder_count, pending_start.placeholder_count);
+    start.suspends_payments |= pending_start.suspends_payments;
   }
+  if (choices.allows_payments || start.holder_process_ids.empty()) start.suspends_payments = false;
   const Result<BlockKey> kept_tip = select_kept_tip(link_stored_blocks(reported, generation), choices.kept_ordering_id);
   PROOFLEDGER_RETURN_IF_ERROR(kept_tip);
   start.kept_tip = *kept_tip;

@@ -26,6 +26,8 @@ struct GenerationChoices {
   bool declares_loss = false;
   /// The highest account id that was ever issued. It raises the placeholder count until that covers it.
   std::optional<uint32_t> highest_account_id;
+  /// No lost block has withdrawn any authority, so payments need no suspension.
+  bool allows_payments = false;
 };
 
 /// Stored blocks that lead from the recovery's locked block, or from another chain, to `tip`.
@@ -37,6 +39,8 @@ struct StoredChain {
   std::set<NodeId> holders;
   /// Of its first block that may affect an account which the generation retires.
   std::optional<Height> uncertain_height;
+  /// Of its blocks with a change of the membership or the registry, in ascending order.
+  std::vector<Height> governance_heights;
 };
 
 /// See the members of RecoveryReview.

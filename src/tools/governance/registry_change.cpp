@@ -5,7 +5,9 @@
 
 namespace proofledger {
 
-BOOST_DESCRIBE_STRUCT(RegistryChangeFile, (), (chain_id, registry_change, handovers))
+BOOST_DESCRIBE_STRUCT(RegistryChangeFile, (), (chain_id, registry_change, handovers, generation))
+template <>
+inline constexpr size_t first_omitted_json_field<RegistryChangeFile> = 3;
 
 namespace {
 
@@ -14,7 +16,9 @@ constexpr uint32_t format_version = 1;
 /// A role for an account that does not exist yet would go to whoever is given that id.
 Status check_accounts(Client& client, std::span<const RoleAssignment> assignments, bool is_grant,
                       uint32_t account_count) {
-  for (const auto& [role, account_id, currency] : assignments) {
+  for (const RoleAssignment& assignment : assignments) {
+    if (!is_grant && assignment == payment_suspension) continue;
+    const auto& [role, account_id, currency] = assignment;
     if (account_id >= account_count) return make_error("unknown_account", "wallet {} does not exist", account_id);
     if (role != Role::registrar) continue;
     const Result<AccountProofAnswer> answer = client.prove_account(account_id);
@@ -25,6 +29,16 @@ Status check_accounts(Client& client, std::span<const RoleAssignment> assignment
     }
   }
   return {};
+}
+
+Status check_resumption(const Membership& membership, const Registry& registry) {
+  if (!registry.are_payments_suspended()) return make_error("registry_delta_invalid", "payments are not suspended");
+  if (membership.release > initial_release) return {};
+  return make_error(
+      "release_invalid",
+      "epoch {} names release {}, in which anybody can submit the governance changes of lost blocks again "
+      "once payments resume. Activate release {} first",
+      membership.epoch, format_release(membership.release), format_release(get_own_release()));
 }
 
 }  // namespace
@@ -64,11 +78,18 @@ Result<RegistryDraft> draft_registry_change(Client& client, RegistryDelta delta)
   const std::shared_ptr<const ChainContext> chain = client.get_epochs().get_chain();
   delta.epoch = chain->membership.epoch;
   delta.sequence = answer->proof.registry.sequence;
+  if (std::ranges::binary_search(delta.revocations, payment_suspension)) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_resumption(chain->membership, answer->proof.registry));
+  }
   PROOFLEDGER_RETURN_IF_ERROR(check_registry_delta(answer->proof.registry, delta));
   PROOFLEDGER_RETURN_IF_ERROR(check_accounts(client, delta.grants, /*is_grant=*/true, answer->proof.account_count));
   PROOFLEDGER_RETURN_IF_ERROR(
       check_accounts(client, delta.revocations, /*is_grant=*/false, answer->proof.account_count));
-  return RegistryDraft{{chain->chain_id, {.delta = delta}, encode_handovers(client.get_epochs(), delta.epoch)}, chain};
+  return RegistryDraft{{chain->chain_id,
+                        {.delta = delta},
+                        encode_handovers(client.get_epochs(), delta.epoch),
+                        get_governance_generation(chain->membership, answer->proof.registry)},
+                       chain};
 }
 
 std::string format_change_file(const RegistryChangeFile& file) {
@@ -87,10 +108,10 @@ Result<SubmissionResult> submit_registry_change(Wallet& wallet, const RegistryDr
       verify_governance_claim(draft.chain->membership, draft.compute_digest(), change.signatures));
   Result<SubmissionResult> result = wallet.send_new_operation(change);
   if (result || result.error().code != "not_authorized") return result;
-  return make_error(
-      "change_stale",
-      "epoch {} has ended, or a change of sequence {}, perhaps this one, has executed; see \"registry show\"",
-      change.delta.epoch, change.delta.sequence);
+  return make_error("change_stale",
+                    "epoch {} or generation {} has ended, or a change of sequence {}, perhaps this one, has executed; "
+                    "see \"registry show\"",
+                    change.delta.epoch, draft.file.generation, change.delta.sequence);
 }
 
 }  // namespace proofledger

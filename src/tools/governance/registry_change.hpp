@@ -13,6 +13,8 @@ struct RegistryChangeFile {
   ChangeRegistry registry_change;
   /// The encoded hand-overs up to the delta's epoch, with which a signer derives the governance keys from the genesis.
   Bytes handovers;
+  /// See get_governance_generation().
+  uint64_t generation = 0;
 };
 
 /// A change that has only valid signatures, but possibly too few.
@@ -21,7 +23,9 @@ struct RegistryDraft {
   /// The epoch of the delta.
   std::shared_ptr<const ChainContext> chain;
 
-  Hash compute_digest() const { return hash_governance_claim(file.chain_id, file.registry_change.delta); }
+  Hash compute_digest() const {
+    return hash_governance_claim(file.chain_id, file.registry_change.delta, file.generation);
+  }
   Status add_signature(const SigningKey& key);
   Status merge_signatures(const RegistryDraft& other);
 };
@@ -37,8 +41,8 @@ Result<RegistryDraft> parse_registry_change_file(std::string_view text,
 Result<RegistryDraft> load_registry_change_files(const std::vector<std::filesystem::path>& paths,
                                                  const std::shared_ptr<const ChainContext>& genesis);
 
-/// Returns the final result. `wallet` only supplies a nonce. Fails with "change_stale" if the epoch or sequence has
-/// passed.
+/// Returns the final result. `wallet` only supplies a nonce. Fails with "change_stale" if the epoch, generation or
+/// sequence has passed.
 Result<SubmissionResult> submit_registry_change(Wallet& wallet, const RegistryDraft& draft);
 
 }  // namespace proofledger

@@ -24,7 +24,7 @@ MUTATIONS = [
                       "!state.are_nonces_revealed(transaction)",
                       [Test("ledger_tests", "TreeAccountTest.AWitnessMustRevealTheNoncesOfItsTransactions")]),
     disable_condition("governance-check", "src/state_machine/ledger/transition.cpp",
-                      "!verify_governance_signatures(context.chain_id, *context.membership, change)",
+                      "!verify_governance_signatures(context.chain_id, *context.membership, change, *generation)",
                       [make_change_test("ChangeWithoutGovernanceOrWithInvalidDeltaIsSkipped")]),
     disable_condition("witness-membership", "src/state_machine/ledger/segment.cpp",
                       "witness.next_membership_hash != witness.parent_header.next_membership_hash",

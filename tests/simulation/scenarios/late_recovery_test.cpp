@@ -90,6 +90,21 @@ TEST_F(LateRecoveryTest, HolderThatMissedTheLaterBlocksGetsNoSignedStart) {
   expect_generation_count(0);
 }
 
+// To the holders, that equals the draft of a copy of the cluster whose chain has the same blocks.
+TEST_F(LateRecoveryTest, StartThatNamesOtherProcessesIsVoidOnTheHaltedChain) {
+  for (uint32_t index = 0; index < first_absent_index; ++index) get_holder(index).restart();
+  cluster.run_for(2s);
+  EXPECT_EQ(get_error_code(governance.apply_draft(draft)), "recovery_outdated");
+  const SharedBytes request = encode_halt_message(GenerationRequest{0, draft.generation.value()});
+  for (uint32_t index = 1; index < first_absent_index; ++index) {
+    ASSERT_TRUE(
+        get_holder(index).host.get_node<Node>().on_message({NodeRole::client, 9000}, Channel::membership, *request));
+    send_start(0, index);
+  }
+  resume_chain();
+  expect_generation_count(0);
+}
+
 TEST_F(LateRecoveryTest, TimelyApplicationCanBeRepeatedAfterTheChainHasResumed) {
   ASSERT_TRUE(governance.apply_draft(draft));
   resume_chain();
