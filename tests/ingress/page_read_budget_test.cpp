@@ -15,7 +15,7 @@ class PageReadBudgetTest : public testing::Test {
       read_count += other_read_count;
       for (size_t index = 0; index < request_counts.size(); ++index) {
         for (uint32_t count = 0; count < request_counts[index]; ++count) {
-          if (!budget.try_reserve_read(index, read_count, now)) continue;
+          if (!budget.try_reserve_read(shares_client ? 0 : index, index, read_count, now)) continue;
           ++admitted_counts[index];
           ++read_count;
         }
@@ -24,7 +24,9 @@ class PageReadBudgetTest : public testing::Test {
     return admitted_counts;
   }
 
-  PageReadBudget budget{10'000};
+  PageReadBudget budget{10'000, /*hash_seed=*/1};
+  /// True if all senders use one client.
+  bool shares_client = false;
   uint64_t read_count = 0;
 };
 
@@ -35,6 +37,11 @@ TEST_F(PageReadBudgetTest, LoadWithinTheRateIsAdmitted) {
 TEST_F(PageReadBudgetTest, HeavyClientGetsWhatBlocksAndALightClientLeave) {
   EXPECT_EQ(run_load({2000, 10}, 200).at(1), 2000);
   EXPECT_NEAR(static_cast<double>(read_count), 100'000, 2000);
+}
+
+TEST_F(PageReadBudgetTest, LightSenderIsNotRefusedForAHeavyOneOfItsClient) {
+  shares_client = true;
+  EXPECT_EQ(run_load({2000, 10}, 200).at(1), 2000);
 }
 
 }  // namespace

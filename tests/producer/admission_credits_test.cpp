@@ -82,6 +82,11 @@ TEST_P(AdmissionCreditsTest, BurstIsBoundedByTheProversBeforeAnyMeasurement) {
             2'000'000);
 }
 
+TEST_P(AdmissionCreditsTest, BurstIsBoundedByFourBlocksIfTheProversAreNotTheLimit) {
+  EXPECT_LE((ModelledCluster{.stage = GetParam(), .capacity = 100'000}).run_load(100'000'000, 2s).backlog_max,
+            5 * block_transaction_count_max);
+}
+
 TEST_P(AdmissionCreditsTest, FollowsTheCapacityDownAndUp) {
   ModelledCluster cluster{.stage = GetParam()};
   for (const uint64_t capacity : {10'000, 3'000, 20'000, 100'000, 30'000, 200'000}) {

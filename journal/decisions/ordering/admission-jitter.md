@@ -63,3 +63,14 @@ for the first second of any pacing was not built: their clients would resend els
 One seed in 30 still refuses. On real hosts with 40% of steal time, three producers made 58% of the refusals at 150,000 a second, before this change. A lane cannot tell its own host's lag from a queue.
 
 On the real hosts, a later run at 600,000 a second had 1,092 refusals and a p99 of 743 ms, against 3 million and 14 s. Those hosts had less steal time, so the run does not isolate this change.
+
+## Later refusals
+
+At four times the test's rate, with stalls of 200 ms, 5 of 9 seeds refused 35 to 140 of 91,200 transfers. In the three traced runs, a lane lacked credits for 150 to 200 ms, within a second of the step from idle.
+The refusals were the early ones, of transactions that would *probably* time out.
+
+| Variant | Seeds that refuse | Cost in `OverloadTest` |
+|---|---|---|
+| Credits for the deficit against the earlier rate, which do not expire during a stall | 4 of 9 | With the next: a light p99 of up to 1.56 s with saturated threads, and 12% less goodput with saturated uplinks |
+| A paced lane may also always have 96 unproven transactions | Not measured alone | |
+| No early refusal until a transaction has timed out | 1 of 12 | 10% more resends with saturated threads |

@@ -105,7 +105,7 @@ Admission::Admission(const ClientService::Dependencies& dependencies, ClientSess
 
 void Admission::admit_transactions(NodeId client, const SubmitRequest& request) {
   submitted_count_ += request.transactions.size();
-  if (!dependencies_.host.is_ready()) {
+  if (!dependencies_.host.accepts_submissions()) {
     return sessions_.send_refusals(client, request.transactions, RefusalReason::not_ready);
   }
   if (sessions_.is_congested(client)) {
@@ -146,7 +146,7 @@ bool Admission::enqueue_candidate(NodeId client, const Candidate& candidate, uin
   const bool is_large = is_governance_change(transaction.operation);
   // Verification reads the pages, off the protocol thread and only for a valid signature.
   const bool needs_pages = !is_large && needs_id_pages(transaction);
-  if (needs_pages && !try_reserve_page_read(client, candidate.arrival_time)) return false;
+  if (needs_pages && !try_reserve_page_read(client, usage_key, candidate.arrival_time)) return false;
   const bool is_verified = verified_hashes_.contains_hash(candidate.hash);
   if (is_verified && !needs_pages) {
     verified.candidates.push_back(candidate);
@@ -177,9 +177,10 @@ bool Admission::needs_id_pages(const Transaction& transaction) const {
   return store->has_pages() && !store->are_pages_cached(list_id_slots({&transaction, 1}));
 }
 
-bool Admission::try_reserve_page_read(NodeId client, TimePoint now) {
+bool Admission::try_reserve_page_read(NodeId client, uint64_t usage_key, TimePoint now) {
   const uint64_t read_count = dependencies_.host.get_id_store()->get_page_directory()->get_read_count();
-  return page_read_budget_.try_reserve_read(get_client_key(client), read_count, now);
+  return page_read_budget_.try_reserve_read(get_client_key(client), get_session_key(client, usage_key), read_count,
+                                            now);
 }
 
 uint64_t Admission::get_usage_key(const Transaction& transaction) const {
@@ -465,7 +466,7 @@ void Admission::append_to_lane(std::vector<Transaction> transactions) {
 void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t lane_capacity) {
   const IngressHost& host = dependencies_.host;
   // It may have changed during verification.
-  const bool is_ready = host.is_ready();
+  const bool is_ready = host.accepts_submissions();
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   AcceptedBatch accepted{.time = now};
   accepted.transactions.reserve(batch.candidates.size());
@@ -511,7 +512,7 @@ void Admission::schedule_release() {
 
 void Admission::release_waiting_candidates() {
   const IngressHost& host = dependencies_.host;
-  const bool is_ready = host.is_ready();
+  const bool is_ready = host.accepts_submissions();
   const size_t lane_capacity = host.get_lane_capacity();
   AcceptedBatch accepted{.time = dependencies_.runtime.scheduler.get_time()};
   const auto pause = host.get_executor().pause_execution();

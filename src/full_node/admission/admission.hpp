@@ -57,7 +57,7 @@ class Admission {
   }
   /// Returns true if checking the transaction's state would wait for the disk.
   bool needs_id_pages(const Transaction& transaction) const;
-  bool try_reserve_page_read(NodeId client, TimePoint now);
+  bool try_reserve_page_read(NodeId client, uint64_t usage_key, TimePoint now);
   /// The same as get_available_count(), apart from the limit of the verification queue.
   size_t get_lane_share(NodeId client) const;
   /// Returns the key under which the transaction counts in sender_usage_. All that would fail share one.
@@ -114,8 +114,9 @@ class Admission {
   FairQueue<Candidate> duplicate_queue_;
   ConfirmationQueue confirmations_;
   VerifiedHashCache verified_hashes_;
+  uint64_t usage_seed_ = dependencies_.runtime.random.draw_uint64();
   /// Of verified transactions, so that nobody can raise another sender's rank.
-  SenderUsage sender_usage_{dependencies_.runtime.random.draw_uint64()};
+  SenderUsage sender_usage_{usage_seed_};
   /// Clients do not choose these keys, so the seed need not be secret.
   SenderUsage client_usage_{0};
   TimePoint next_priority_time_ = TimePoint::min();
@@ -125,7 +126,7 @@ class Admission {
   SenderUsage unverified_usage_{dependencies_.runtime.random.draw_uint64()};
   PartnerQueue<WaitingCandidate> waiting_;
   NonceBudget nonce_budget_{dependencies_.settings.nonce_leaf_budget};
-  PageReadBudget page_read_budget_{dependencies_.settings.id_page_reads_per_second};
+  PageReadBudget page_read_budget_{dependencies_.settings.id_page_reads_per_second, usage_seed_};
   /// Of the last final block. A later time could refuse a transaction that an unfinalized block has executed.
   uint64_t final_timestamp_ms_ = 0;
   uint64_t signature_check_count_ = 0;

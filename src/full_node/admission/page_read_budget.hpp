@@ -5,14 +5,16 @@
 namespace proofledger {
 
 /// Limits the admitted transactions that need a page of ids from the disk, so that all of this holder's page reads stay
-/// within a rate. Near that rate, the clients that have recently needed the most pages are refused first.
+/// within a rate. Near that rate, the clients and the senders that have recently needed the most pages are refused
+/// first.
 class PageReadBudget {
  public:
-  explicit PageReadBudget(uint32_t reads_per_second)
-      : read_duration_(std::chrono::nanoseconds(1s) / reads_per_second) {}
+  /// Clients choose the senders, so `hash_seed` must be secret.
+  PageReadBudget(uint32_t reads_per_second, uint64_t hash_seed)
+      : read_duration_(std::chrono::nanoseconds(1s) / reads_per_second), sender_usage_(hash_seed) {}
 
   /// `read_count` is IdPageDirectory::get_read_count(). Returns false if the client may not cause one more read now.
-  bool try_reserve_read(uint64_t client_key, uint64_t read_count, TimePoint now);
+  bool try_reserve_read(uint64_t client_key, uint64_t sender_key, uint64_t read_count, TimePoint now);
 
  private:
   using PreciseTime = std::chrono::time_point<TimePoint::clock, std::chrono::nanoseconds>;
@@ -27,6 +29,7 @@ class PageReadBudget {
   uint64_t reserved_count_ = 0;
   /// Clients do not choose these keys, so the seed need not be secret.
   SenderUsage client_usage_{0};
+  SenderUsage sender_usage_;
 };
 
 }  // namespace proofledger

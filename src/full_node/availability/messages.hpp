@@ -95,6 +95,8 @@ struct HolderStatus {
   std::vector<uint64_t> echoed_times_ms;
   /// By producer index: the sender's base round trip to it, or 0 if unknown. See RoundTripEstimator.
   std::vector<uint16_t> base_round_trips_ms;
+  /// The weight of the transactions of all lanes that wait only for the sender's own threads and disk.
+  uint64_t local_backlog = 0;
 };
 
 Status validate_holder_status(const HolderStatus& status);

@@ -18,6 +18,8 @@ struct LeaderPreference {
   std::map<uint32_t, Duration> predicted_latencies;
   /// The base round trip within which this producer reaches two-thirds of the candidates.
   Duration round_trip{};
+  /// The longest time that this producer has recently taken to commit one block.
+  Duration commit_duration{};
   /// True while this producer is catching up, or reaches no prover. It then leads only if no other candidate can.
   bool is_unable_to_lead = false;
 };

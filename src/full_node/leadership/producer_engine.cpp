@@ -19,6 +19,8 @@ constexpr Duration slow_notice_interval = 250ms;
 constexpr Duration voter_report_interval = 1s;
 /// A proposal is overdue this fraction of leader_timeout after the leader's pacing allows it.
 constexpr int proposal_timeout_divisor = 5;
+/// The leader needs its own commit of a block, so it gets at least this multiple of the time that this producer takes.
+constexpr int commit_duration_factor = 2;
 
 constexpr int view_bit_count = 40;
 static_assert(view_floor_max < View{1} << view_bit_count);
@@ -95,6 +97,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
         if (peer.role == NodeRole::validator) context_.send(peer, SlowNotice{2 * slow_notice_interval / 1ms});
       }
     }
+    commit_duration_ = preference.commit_duration;
     pacemaker_.set_preference(std::move(preference));
   }
 
@@ -384,7 +387,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     const TimePoint now = context_.get_time();
     waiting_since_ = stall_detector_.measure_stall(follower_, host_, now);
     const Duration timeout =
-        context_.settings.leader_timeout / proposal_timeout_divisor +
+        std::max(context_.settings.leader_timeout / proposal_timeout_divisor,
+                 commit_duration_factor * commit_duration_) +
         std::max(context_.settings.proposal_interval_min, context_.estimate_push_duration(extension_proof_count_max));
     const std::optional<TimePoint> start_time = stall_detector_.measure_omission(follower_, host_, now);
     if (start_time && now >= *start_time + timeout) suspect_leader("it does not propose proven blocks");
@@ -615,6 +619,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   std::optional<Leader> leader_;
   StallDetector stall_detector_;
   std::optional<TimePoint> waiting_since_;
+  Duration commit_duration_{};
   /// The state in a recent status of each producer.
   std::vector<PeerState> peer_states_;
 

@@ -22,6 +22,10 @@ constexpr double jitter_factor = 10;
 constexpr int sequential_proof_step_count = 64;
 /// A lane may always have this many unproven transactions.
 constexpr double lane_window_min = 96;
+/// The provers' nominal rate says nothing about threads and disks. So beyond this many full blocks, the unproven
+/// transactions of all lanes are at most a multiple of those that were proven within the last target delay.
+constexpr double initial_window_block_count = 4;
+constexpr double window_growth_factor = 2;
 /// The demand of another lane is taken to be this multiple of its recent rate, so that it can grow to an equal share.
 constexpr double lane_demand_factor = 1.25;
 /// Unused credits expire after this many block intervals. A busy producer takes its transactions in bursts.
@@ -56,7 +60,9 @@ void AdmissionCredits::add_sample(TimePoint now, const Sample& sample) {
   const double proving_capacity = std::min(meters_[proving].find_capacity().value_or(INFINITY), nominal_capacity);
   const std::optional<double> custody_capacity = meters_[custody].find_capacity();
   const double capacity = std::min(custody_capacity.value_or(INFINITY), proving_capacity);
-  const double window_size = capacity * meters_[proving].get_target_delay().count();
+  const double growth_window_size = std::max(initial_window_block_count * static_cast<double>(sample.block_size_max),
+                                             window_growth_factor * meters_[proving].count_recent_completions(now));
+  const double window_size = std::min(capacity * meters_[proving].get_target_delay().count(), growth_window_size);
   window_size_ = static_cast<uint64_t>(window_size);
 
   if (!custody_capacity && !meters_[proving].find_capacity()) {

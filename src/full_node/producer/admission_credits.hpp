@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "chain/genesis.hpp"
+#include "ledger/block.hpp"
 #include "producer/stage_meter.hpp"
 
 namespace proofledger {
@@ -34,6 +35,7 @@ class AdmissionCredits {
     /// The part of the custody stage that blocks spend on this producer's disk.
     Duration disk_delay{};
     Duration block_interval{};
+    uint64_t block_size_max = block_transaction_count_max;
     uint32_t lane_count = 1;
     uint64_t prover_thread_count = 0;
     /// The lanes whose producers do not respond. Their clients move to the others.

@@ -20,6 +20,8 @@ constexpr int peak_delay_divisor = 7;
 constexpr Duration grace_duration = 500ms;
 /// A slow link or CPU interrupts a producer for less time.
 constexpr Duration outage_duration_min = 1s;
+/// Covers a client's next poll, and the receipts of what it has submitted until then.
+constexpr Duration client_drain_duration = 2s;
 
 }  // namespace
 
@@ -70,12 +72,24 @@ void DegradationMonitor::update() {
   if (has_resumed) resume_time_.reset();
   // A transfer passes its producer several times, so even half of serving_delay_max_ is too much if it lasts.
   const bool is_delay_lasting = is_slow && get_average_delay() == average_delay_factor_max * leader_delay_max_;
-  const bool is_degraded = is_cut_off || delay > serving_delay_max_ / (is_delay_lasting ? 2 : 1) ||
-                           (is_degraded_ && is_slow && !has_resumed);
+  const bool is_late = is_cut_off || delay > serving_delay_max_ / (is_delay_lasting ? 2 : 1) ||
+                       (is_lagging() && is_slow && !has_resumed);
+  lag_start_time_ = is_late ? std::optional(lag_start_time_.value_or(now)) : std::nullopt;
+  const bool is_progressing = update_backlog_progress();
+  const bool is_degraded =
+      is_late && (is_degraded_ || is_cut_off || !is_progressing || now >= *lag_start_time_ + client_drain_duration);
   if (std::exchange(is_degraded_, is_degraded) == is_degraded) return;
   context_.runtime.logger.warn("{}: the other producers {}",
                                is_degraded ? "degraded, sending clients elsewhere" : "no longer degraded",
                                is_cut_off ? "are silent" : fmt::format("report an excess delay of {} ms", delay / 1ms));
+}
+
+bool DegradationMonitor::update_backlog_progress() {
+  const HolderStatus& status = context_.peers.get_status(context_.self_index);
+  if (std::exchange(finalized_height_, status.history.finalized_height) != status.history.finalized_height)
+    finalization_time_ = context_.get_time();
+  return status.local_backlog > 0 &&
+         context_.get_time() <= finalization_time_ + serving_delay_max_ + holder_status_interval;
 }
 
 bool DegradationMonitor::is_isolated() const {

@@ -16,6 +16,8 @@ class DegradationMonitor {
   void update();
 
   /// Returns true while other producers would serve this one's clients and leases much sooner.
+  bool is_lagging() const { return lag_start_time_.has_value(); }
+  /// The same, but a producer that only works off a local backlog first lets its clients leave without a refusal.
   bool is_degraded() const { return is_degraded_; }
   Duration get_average_delay() const { return producers_[context_.self_index].average_delay; }
   /// It names under a third of the candidates as skipped or slow.
@@ -36,6 +38,8 @@ class DegradationMonitor {
   /// Returns true if the silent holders could finalize blocks, and the others cannot. One that closes its link has
   /// stopped, and so serves no client either.
   bool is_isolated() const;
+  /// Returns true if this producer has a local backlog, and has recently finalized a block.
+  bool update_backlog_progress();
 
   const HolderContext& context_;
   /// A leader whose average delay is higher is replaced.
@@ -44,7 +48,11 @@ class DegradationMonitor {
   Duration serving_delay_max_;
   std::vector<ProducerState> producers_;
   LeaderPreference preference_;
+  std::optional<TimePoint> lag_start_time_;
   bool is_degraded_ = false;
+  /// Of this producer's last status, and when it last changed.
+  Height finalized_height_ = 0;
+  TimePoint finalization_time_;
   TimePoint update_time_ = context_.get_time();
   /// The last update() without isolation.
   TimePoint connected_time_ = context_.get_time();

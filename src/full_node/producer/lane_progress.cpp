@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace proofledger {
+namespace {
+
+/// Other producers may not have finalized these yet.
+constexpr Height final_block_count_max = 128;
+
+}  // namespace
 
 void LaneProgress::record_executed(const OrderedBlock& block, TimePoint now) {
   const Height height = block.block->descriptor.height;
@@ -21,7 +27,7 @@ void LaneProgress::record_executed(const OrderedBlock& block, TimePoint now) {
 }
 
 void LaneProgress::record_finalized(Height height) {
-  while (entries_.size() > 1 && entries_[1].height <= height) entries_.pop_front();
+  while (entries_.size() > 1 && entries_[1].height + final_block_count_max <= height) entries_.pop_front();
 }
 
 std::deque<LaneProgress::Entry>::const_iterator LaneProgress::find_successor(Height height) const {
@@ -30,6 +36,11 @@ std::deque<LaneProgress::Entry>::const_iterator LaneProgress::find_successor(Hei
 
 LaneProgress::Totals LaneProgress::get_totals(Height height) const {
   return std::prev(find_successor(height))->totals;
+}
+
+LaneProgress::Totals LaneProgress::find_totals(uint64_t count) const {
+  const auto get_count = [](const Entry& entry) { return entry.totals.count; };
+  return std::prev(std::ranges::upper_bound(entries_.begin() + 1, entries_.end(), count, {}, get_count))->totals;
 }
 
 Duration LaneProgress::measure_disk_delay(Height durable_height, TimePoint now) {

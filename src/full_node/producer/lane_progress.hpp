@@ -24,6 +24,8 @@ class LaneProgress {
   void record_finalized(Height height);
   /// Returns the totals up to `height`, which must not be below the last finalized one.
   Totals get_totals(Height height) const;
+  /// Returns the totals up to the last block at which their `count` is at most that given, or the oldest known ones.
+  Totals find_totals(uint64_t count) const;
 
  private:
   struct Entry {

@@ -103,6 +103,15 @@ std::vector<uint32_t> LeaderMonitor::list_withholders() const {
   return indexes;
 }
 
+bool LeaderMonitor::is_batch_ordered(const Hash& hash) const {
+  const BlockTree& tree = context_.tree;
+  for (Height height = context_.pipeline.get_executed_height() + 1; height <= tree.get_tip().height; ++height) {
+    const BlockTree::Entry* entry = tree.find_entry(tree.get_key(height));
+    if (entry != nullptr && std::ranges::count(entry->manifest.batch_hashes, hash) != 0) return true;
+  }
+  return false;
+}
+
 bool LeaderMonitor::is_lane_stalled(uint32_t source_index) {
   const TimePoint now = context_.holder.get_time();
   LaneState& lane = lanes_[source_index];
@@ -113,6 +122,8 @@ bool LeaderMonitor::is_lane_stalled(uint32_t source_index) {
   // While the tail is full a batch may wait indefinitely, but not while many of other lanes are ordered.
   const bool is_passed_over =
       context_.pool.get_executed_batch_count() - lane.initial_batch_count > passed_over_batch_count * lanes_.size();
+  // This producer may lag, and then has not executed the block that the leader has ordered the batch in.
+  if (is_passed_over && is_batch_ordered(oldest.front()->hash)) return false;
   const Duration overdue = (is_passed_over ? wait : std::min(wait, now - full_tail_time_)) -
                            context_.get_block_interval() - transfer_duration_;
   // The interval grows once the leader is suspected, because the view change may take arbitrarily long.

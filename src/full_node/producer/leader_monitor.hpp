@@ -41,6 +41,8 @@ class LeaderMonitor {
 
   /// Returns true if most holders, and enough for a custody certificate, have synced some block at `height`.
   bool is_height_durable(Height height) const;
+  /// Returns true if a block of the chain that is not executed yet lists the batch.
+  bool is_batch_ordered(const Hash& hash) const;
   bool is_lane_stalled(uint32_t source_index);
   /// Returns for how long the data of the next block has been missing. No disk takes part in that time.
   Duration measure_data_wait(const std::optional<BlockKey>& leader_head);

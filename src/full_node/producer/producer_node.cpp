@@ -139,7 +139,8 @@ void ProducerNode::update() {
   const std::optional<BlockKey> head = sequencer_.find_head();
   replica_.track_initial_tail(head ? std::optional(head->height) : std::nullopt);
   const Height pending_height = queries_.get_pending_height();
-  sequencer_.update_credits(pending_height, proving_.get_proven_height());
+  sequencer_.update_credits(pending_height, proving_.get_proven_height(), proving_.find_announced_height());
+  commit_timer_.update(pipeline_, context_.get_time());
   holder_.update_freshness(sequencer_.get_generation_guard().is_pending());
   stage_timer_.record_heights(
       {.available = pending_height, .proven = proving_.get_proven_height(), .certified = ordered_height_});
@@ -180,6 +181,7 @@ void ProducerNode::monitor_degradation() {
   }
   preference.is_unable_to_lead = replica_.is_committing_old_blocks() || proving_.is_cut_off_from_provers();
   preference.round_trip = sequencer_.get_delay_meter().get_usual_base_round_trip();
+  preference.commit_duration = commit_timer_.get_peak_duration();
   consensus_->set_leader_preference(std::move(preference));
 }
 

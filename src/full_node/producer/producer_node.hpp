@@ -1,5 +1,6 @@
 #pragma once
 
+#include "producer/commit_timer.hpp"
 #include "producer/degradation_monitor.hpp"
 #include "producer/query_service.hpp"
 #include "producer/reservation_expirer.hpp"
@@ -84,7 +85,10 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
 
   // ReadGuard
   bool allows_answers() const override;
-  bool is_keeping_up() const override { return holder_.get_freshness().is_fresh() && !degradation_.is_degraded(); }
+  bool is_keeping_up() const override { return holder_.get_freshness().is_fresh() && !degradation_.is_lagging(); }
+  bool accepts_submissions() const override {
+    return holder_.get_freshness().is_fresh() && !degradation_.is_degraded();
+  }
   void confirm_state(std::function<void(bool)> on_done) override {
     holder_.get_freshness().request_confirmation(std::move(on_done));
   }
@@ -118,6 +122,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   HolderContext context_;
   EpochVerifier verifier_{context_.chain, context_.runtime.cpu_burner};
   DegradationMonitor degradation_{context_, options_.consensus.leader_timeout};
+  CommitTimer commit_timer_;
   CostModel costs_;
   StageTimer stage_timer_{context_.runtime.scheduler};
   Replica replica_;

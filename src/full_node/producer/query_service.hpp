@@ -14,6 +14,8 @@ class ReadGuard {
   virtual bool allows_answers() const = 0;
   /// Returns true if the node has recently kept up with the holders.
   virtual bool is_keeping_up() const = 0;
+  /// Also holds for a short time afterwards, while the clients move to other nodes.
+  virtual bool accepts_submissions() const { return is_keeping_up(); }
   virtual void confirm_state(std::function<void(bool is_confirmed)> on_done) = 0;
   virtual void certify_state(const Hash& challenge, CertificateHandler on_done) = 0;
   virtual std::optional<TimeRange> find_clock_range() const = 0;
@@ -69,6 +71,7 @@ class QueryService final : private IngressHost {
 
  private:
   bool has_caught_up() const override { return guard_.allows_answers() && replica_.has_caught_up(); }
+  bool accepts_submissions() const override { return has_caught_up() && guard_.accepts_submissions(); }
   bool has_final_state() const override { return pipeline_.has_state() && !pipeline_.get_id_store()->has_failed(); }
   void confirm_state(std::function<void(bool)> on_done) override { guard_.confirm_state(std::move(on_done)); }
   void certify_state(const Hash& challenge, CertificateHandler on_done) override {

@@ -217,6 +217,7 @@ void Sequencer::update_tip() {
 
 void Sequencer::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
+  batch_prefetcher_.update(context_.pipeline.get_id_store(), holder_context_.peers.get_count());
   fetcher_.set_link_delays(delay_meter_.get_usual_round_trip(), delay_meter_.get_usual_queue_delay());
   const std::optional<Height> timely_height = find_timely_height();
   fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
@@ -238,6 +239,7 @@ void Sequencer::broadcast_status(HolderStatus status) {
   clock_.add_clock_reading(status);
   delay_meter_.add_measurements(status);
   status.view = view_ ? view_->view : 0;
+  status.local_backlog = local_backlog_;
   status.durable_height = tree_.get_durable_height();
   if (is_leading()) status.head = tree_.get_tip();
   if (const auto* certificate = custody_.find_certificate(tree_.get_key(custody_.get_available_height()))) {
@@ -351,29 +353,32 @@ void Sequencer::update_tail_limit() {
   lane_backlog_max_ = compute_lane_backlog_max(context_.tail_size_max, holder_context_.peers.get_count());
 }
 
-void Sequencer::update_credits(Height available_height, Height proven_height) {
+void Sequencer::update_credits(Height available_height, Height proven_height, Height announced_height) {
   const Height finalized_height = context_.pipeline.get_finalized_height();
   const Height executed_height = context_.pipeline.get_executed_height();
-  const auto count_passed = [&](Height height) {
-    const LaneProgress::Totals totals =
-        lane_progress_.get_totals(std::clamp(height, finalized_height, executed_height));
+  const auto count_through = [&](Height height) {
+    return lane_progress_.get_totals(std::clamp(height, finalized_height, executed_height)).count;
+  };
+  const auto make_stage_counts = [&](uint64_t passed_count) {
+    const LaneProgress::Totals totals = lane_progress_.find_totals(passed_count);
     const uint64_t executed_count = lane_progress_.get_totals(executed_height).lane_count;
     return AdmissionCredits::StageCounts{get_lane_backlog() + executed_count - totals.lane_count, totals.count};
   };
-  // Votes and grants take the same time for any number of transactions. Released blocks that are not finalized here are
-  // a backlog.
-  const Height released_height = holder_.get_releases().get_released_height();
-  const auto [released, finalized] = std::pair(count_passed(released_height), count_passed(finalized_height));
-  AdmissionCredits::StageCounts proven =
-      count_passed(std::max(std::min(available_height, proven_height), released_height));
-  proven.pending_count += finalized.pending_count - released.pending_count;
-  proven.completed_count -= released.completed_count - finalized.completed_count;
+  // Votes and grants take the same time for any number of transactions, so they are no part of a stage.
+  const uint64_t released_count = count_through(holder_.get_releases().get_released_height());
+  const auto count_proven = [&](Height height) {
+    return std::max(count_through(std::min(available_height, height)), released_count);
+  };
+  const uint64_t announced_count = count_proven(announced_height);
+  local_backlog_ = announced_count - count_proven(proven_height) + released_count - count_through(finalized_height);
+  const uint64_t backlog = std::min(select_cluster_backlog(announced_count - released_count), announced_count);
   AdmissionCredits::Sample sample{
       .appended_count = lane_.get_appended_count(),
-      .stages = {count_passed(available_height), proven},
+      .stages = {make_stage_counts(count_through(available_height)), make_stage_counts(announced_count - backlog)},
       .round_trip = delay_meter_.get_base_round_trip(view_ ? view_->leader : holder_context_.self_index),
       .disk_delay = lane_progress_.measure_disk_delay(tree_.get_durable_height(), holder_context_.get_time()),
       .block_interval = context_.get_block_interval(),
+      .block_size_max = context_.settings.block_size_max,
       .lane_count = holder_context_.peers.get_count()};
   for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) {
     sample.prover_thread_count += holder_context_.peers.get_status(index).prover_thread_count;
@@ -382,6 +387,25 @@ void Sequencer::update_credits(Height available_height, Height proven_height) {
         !holder_context_.peers.is_live(index) || holder_context_.peers.get_silence(index) > 2 * holder_status_interval;
   }
   credits_.add_sample(holder_context_.get_time(), sample);
+}
+
+uint64_t Sequencer::select_cluster_backlog(uint64_t unreleased_count) const {
+  const PeerTable& peers = holder_context_.peers;
+  const auto get_backlog = [&](uint32_t index) {
+    return index == holder_context_.self_index ? local_backlog_ : peers.get_status(index).local_backlog;
+  };
+  const std::vector<uint32_t>& candidates = holder_context_.chain->leader_candidates;
+  std::vector<uint64_t> backlogs;
+  for (const uint32_t index : candidates) {
+    if (peers.is_live(index) && peers.has_current_state(index)) backlogs.push_back(get_backlog(index));
+  }
+  if (backlogs.empty()) return local_backlog_;
+  // An absent producer counts among the slowest third. Otherwise each that falls behind would let the next one follow.
+  std::ranges::sort(backlogs);
+  const uint64_t usual_backlog =
+      backlogs[std::min(candidates.size() - ((candidates.size() - 1) / 3), backlogs.size()) - 1];
+  // Nothing is released before the leader has committed it, so it can claim no more.
+  return std::max(usual_backlog, view_ ? std::min(get_backlog(view_->leader), unreleased_count) : 0);
 }
 
 size_t Sequencer::get_lane_backlog() const {

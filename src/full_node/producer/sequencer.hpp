@@ -1,5 +1,6 @@
 #pragma once
 
+#include "execution/batch_prefetcher.hpp"
 #include "ordering/lane.hpp"
 #include "producer/admission_credits.hpp"
 #include "producer/holder.hpp"
@@ -72,8 +73,8 @@ class Sequencer final : public SubmissionSink {
   Status handle_block_order(uint32_t sender_index, BlockOrder order);
 
   void update_tail_limit();
-  /// The blocks up to these heights have custody, and a proof.
-  void update_credits(Height available_height, Height proven_height);
+  /// The blocks up to these heights have custody, a proof that fits the chain, and any proof.
+  void update_credits(Height available_height, Height proven_height, Height announced_height);
   size_t get_lane_capacity() const override;
   size_t get_admission_credits() const override;
   bool removes_needed_copies(const MembershipDelta& delta) const override { return removes_needed_copies_(delta); }
@@ -102,6 +103,9 @@ class Sequencer final : public SubmissionSink {
   void handle_adopted_recovery();
   void handle_confirmed_recovery(bool is_missed);
   size_t get_lane_backlog() const;
+  /// Returns the local backlog within which the leader and two-thirds of the candidates are. `unreleased_count` is the
+  /// weight of the proven blocks that are not released.
+  uint64_t select_cluster_backlog(uint64_t unreleased_count) const;
   std::optional<BlockKey> find_leader_head() const;
   /// Returns the height of the highest block of the chain that is final or the view's base.
   Height find_committed_height() const;
@@ -143,7 +147,10 @@ class Sequencer final : public SubmissionSink {
   AdmissionCredits credits_{holder_context_.chain->genesis.proof_profile, context_.settings.queue_delay_max,
                             holder_context_.self_index};
   LaneProgress lane_progress_{holder_context_.self_index};
+  BatchPrefetcher batch_prefetcher_{holder_context_.runtime.scheduler, pool_, holder_context_.request_update};
 
+  /// See HolderStatus.
+  uint64_t local_backlog_ = 0;
   std::optional<ActiveView> view_;
   std::vector<BlockKey> inherited_tips_;
   std::vector<BlockKey> locked_blocks_;

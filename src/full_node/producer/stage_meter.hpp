@@ -42,6 +42,10 @@ class StageMeter {
   std::optional<double> find_capacity() const;
   /// Returns true if a saturation lasts only because the lane is still limited.
   bool has_drained(TimePoint now) const { return now - last_queue_time_ > 2 * target_delay_; }
+  /// Returns the number of transactions that passed the stage within the last target delay.
+  double count_recent_completions(TimePoint now) const {
+    return measure_rate(now - target_delay_, now) * target_delay_.count();
+  }
   /// Returns the rate before the current queue began.
   double measure_earlier_rate(TimePoint now) const;
   /// Returns true if the current queue has shown that a delay before it was a queue too.

@@ -48,6 +48,15 @@ class ProvingService {
   std::optional<Height> find_unleased_height() const;
   /// Every block up to this height is final or has a proof here.
   Height get_proven_height() const { return std::max(proven_height_, context_.get_settled_height()); }
+  /// The same with the proofs that await the check against this producer's own commit of their parent.
+  Height find_announced_height() const {
+    Height height = get_proven_height();
+    for (; context_.is_provable(height + 1); ++height) {
+      const Block& block = context_.get_block(height + 1);
+      if (!proofs_.is_range_proven(block, get_full_range(block))) break;
+    }
+    return height;
+  }
   /// Returns the height up to which no lease of this producer needs the state tree any more.
   Height get_commit_target() const;
   /// While its provers are lent, this producer has no jobs with which a straggler could show its recovery.

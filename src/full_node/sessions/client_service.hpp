@@ -35,6 +35,8 @@ class IngressHost {
   virtual uint64_t get_median_time_ms() const = 0;
   /// Returns true if the producer has caught up, and other holders have recently confirmed its state.
   virtual bool is_ready() const = 0;
+  /// Also holds for a short time afterwards, while the clients move to other producers.
+  virtual bool accepts_submissions() const { return is_ready(); }
   /// Calls `on_done(true)` once the executor has finalized the blocks that other holders knew to be final after this
   /// call, or `on_done(false)` after a timeout.
   virtual void confirm_state(std::function<void(bool is_confirmed)> on_done) = 0;

@@ -22,8 +22,10 @@ struct IngressSettings {
   uint64_t nonce_leaf_budget = 1'048'576;
   /// Once all accounts have this many open reservations, of about 700 bytes each, only those with few may add any.
   uint64_t reservation_budget = 1'048'576;
-  /// While the holder reads pages of ids faster than this, transactions that need an uncached page are refused.
-  uint32_t id_page_reads_per_second = 150'000;
+  /// While the holder reads pages of ids faster than this, transactions that need an uncached page are refused. The
+  /// default is no limit, because the admission credits follow the disks' measured rate. Lower it for a shared disk.
+  /// See journal/decisions/storage/id-read-ahead.md.
+  uint32_t id_page_reads_per_second = 100'000'000;
 
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {

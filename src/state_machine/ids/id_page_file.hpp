@@ -28,12 +28,13 @@ class IdPageDirectory {
  public:
   /// `file_system` must outlive every read.
   IdPageDirectory(FileSystem& file_system, std::filesystem::path path, uint64_t cache_size)
-      : file_system_(file_system), path_(std::move(path)) {
+      : file_system_(file_system), path_(std::move(path)), cache_size_(cache_size) {
     while (caches_.size() < cache_count) caches_.emplace_back(cache_size / cache_count);
   }
 
   FileSystem& get_file_system() const { return file_system_; }
   const std::filesystem::path& get_path() const { return path_; }
+  uint64_t get_cache_size() const { return cache_size_; }
   /// Returns the total size of the open files.
   uint64_t get_file_size_total() const { return file_size_total_; }
   uint64_t get_read_count() const { return read_count_; }
@@ -52,6 +53,7 @@ class IdPageDirectory {
 
   FileSystem& file_system_;
   std::filesystem::path path_;
+  uint64_t cache_size_;
   std::deque<IdPageCache> caches_;
   std::atomic<uint64_t> file_size_total_ = 0;
   std::atomic<uint64_t> read_count_ = 0;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "availability/messages.hpp"
+#include "simulation/degradation/commit_cost.hpp"
 #include "simulation/degradation/reference_cluster.hpp"
 #include "support/known_failure.hpp"
 
@@ -40,6 +41,8 @@ struct OverloadFigures {
   int64_t drain_goodput = 0;
   int64_t light_p99_ms = 0;
   int64_t light_refusal_count = 0;
+  /// Of the light senders' transfers too.
+  int64_t not_ready_count = 0;
   /// The ordered transactions, duplicates included, as a percentage of the transfers.
   uint64_t ordered_percent = 0;
   int64_t final_p99_ms = 0;
@@ -106,6 +109,18 @@ class OverloadScenario {
     run_load(capacity, 200ms);
     calibrate_resource([&disk] { return disk.get_used_size(); });
     for (SimulatedHost* host : producers) host->settings.disk_bytes_per_second = resource_bytes_per_second;
+    return measure_overload();
+  }
+
+  /// Two-thirds of the producers commit at least `capacity`. Their rates differ by `step_percent` from one to the next.
+  OverloadFigures saturate_commit_threads(uint32_t step_percent) {
+    start_cluster();
+    CommitCost commit_cost(*cluster);
+    for (uint32_t index = 0; index < producer_count; ++index) {
+      const uint32_t rank = ((uint64_t{3} * index) + seed_offset) % producer_count;
+      commit_cost.limit_rate(cluster->get_member(make_producer_id(index)),
+                             capacity * (100 + (rank * step_percent) - (2 * step_percent)) / 100);
+    }
     return measure_overload();
   }
 
@@ -218,14 +233,18 @@ class OverloadScenario {
         "changes; p99 after the drain {} ms\n",
         goodput, receipt_rate, drain_goodput, light_p99_ms, light_refusal_count, transfers.size(), ordered_count,
         cluster->get_load().count_resends(), cluster->get_view() - view, final_p99_ms);
-    return {.goodput = goodput,
-            .receipt_rate = receipt_rate,
-            .drain_goodput = drain_goodput,
-            .light_p99_ms = light_p99_ms,
-            .light_refusal_count = light_refusal_count,
-            .ordered_percent = (ordered_count + 1) * 100 / transfers.size(),
-            .final_p99_ms = final_p99_ms,
-            .view_change_count = cluster->get_view() - view};
+    return {
+        .goodput = goodput,
+        .receipt_rate = receipt_rate,
+        .drain_goodput = drain_goodput,
+        .light_p99_ms = light_p99_ms,
+        .light_refusal_count = light_refusal_count,
+        .not_ready_count = std::ranges::count_if(
+            transfers,
+            [&](const auto& transfer) { return is_light(transfer) && transfer.refusal == RefusalReason::not_ready; }),
+        .ordered_percent = (ordered_count + 1) * 100 / transfers.size(),
+        .final_p99_ms = final_p99_ms,
+        .view_change_count = cluster->get_view() - view};
   }
 
   std::function<uint64_t()> get_resource_size;
@@ -251,6 +270,17 @@ constexpr OverloadLimits uplink_limits{.goodput_percent_min = 90,
 TEST(OverloadTest, ProversAreTheLimit) {
   EXPECT_TRUE(OverloadScenario().saturate_provers().is_within({}));
 }
+
+using CommitOverloadTest = testing::TestWithParam<uint32_t>;
+
+// The first queue is longer than the target, because nothing shows the capacity earlier.
+TEST_P(CommitOverloadTest, SlowerProducersKeepServingLightSenders) {
+  const OverloadFigures figures = OverloadScenario(7).saturate_commit_threads(GetParam());
+  EXPECT_TRUE(figures.is_within({.light_p99_ms_max = 2000, .light_refusal_count_max = 60, .final_p99_ms_max = 750}));
+  EXPECT_EQ(figures.not_ready_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(StepPercent, CommitOverloadTest, testing::Values(0, 10));
 
 using Bottleneck = OverloadFigures (OverloadScenario::*)();
 

@@ -1,7 +1,6 @@
 #include "history/snapshot_ids.hpp"
 #include "simulation/scenarios/history_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -243,10 +242,58 @@ class PageReadLimitTest : public PagedIdsTest {
   }
 };
 
-TEST_F(PageReadLimitTest, DefaultLimitRefusesKeysAboveTheRateOfTheStore) {
-  const uint64_t refusal_count = submit_uncached_keys();
-  expect_known_failure("the default id_page_reads_per_second exceeds the measured read rate of a store",
-                       [&] { EXPECT_GT(refusal_count, 0); });
+TEST_F(PagedIdsTest, AdmissionFollowsTheMeasuredRateOfPageReads) {
+  constexpr int64_t read_rate = 1000;
+  stop_load();
+  Simulator& simulator = cluster.get_simulator();
+  for (uint32_t index = 0; index < 4; ++index) {
+    ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    // Without a cache, every stage reads the page again. Only the read before execution counts.
+    holder.host.settings.adjust_job_duration = [&, idle_time = TimePoint(),
+                                                read_count = holder.get_number("id_page_reads_total")](
+                                                   std::string_view queue_name, Duration duration) mutable {
+      const uint64_t previous_count = std::exchange(read_count, holder.get_number("id_page_reads_total"));
+      if (queue_name != "id-prefetch") return duration;
+      idle_time = std::max(idle_time, simulator.get_time()) +
+                  Duration(1s) * static_cast<int64_t>(read_count - previous_count) / read_rate;
+      return std::chrono::duration_cast<Duration>(idle_time - simulator.get_time());
+    };
+  }
+  Workload& workload = cluster.get_workload();
+  const uint64_t refusal_count = workload.count_refusals(RefusalReason::overloaded);
+  const View view = cluster.get_view();
+  std::vector<const Submission*> light_payments;
+  for (uint32_t index = 0; index < 12 * read_rate; ++index) {
+    workload.submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
+    if (index % 20 == 0) cluster.run_for(10ms);
+    if (index % 200 == 0)
+      light_payments.push_back(&workload.submit_payment(treasury + 1, fmt::format("{}/light", index), {1, 1}));
+  }
+  cluster.finish();
+  EXPECT_GT(workload.count_refusals(RefusalReason::overloaded), refusal_count);
+  EXPECT_EQ(cluster.get_view(), view);
+  for (const Submission* payment : light_payments) EXPECT_LE(payment->latency / 1ms, 1000);
+}
+
+TEST_F(PagedIdsTest, LaggingFollowersDoNotBlameTheLeaderForALane) {
+  const View view = cluster.get_view();
+  HostList followers;
+  for (const uint32_t offset : {1U, 2U, 3U}) followers.push_back(&get_follower(cluster, offset).host);
+  for (SimulatedHost* host : cluster.get_simulator().get_hosts()) {
+    if (host->get_id().role == NodeRole::client) cluster.get_network().partition(followers, {host});
+  }
+  // Two followers execute at half the rate of the blocks, so they are about 2 s behind when the idle lanes get batches.
+  for (SimulatedHost* host : std::span(followers).first(2)) {
+    host->settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
+      return queue_name == "id-prefetch" ? Duration(100ms) : duration;
+    };
+  }
+  cluster.run_for(3s);
+  cluster.get_network().heal();
+  cluster.run_for(6s);
+  EXPECT_EQ(cluster.get_view(), view);
+  for (SimulatedHost* host : followers) host->settings.adjust_job_duration = nullptr;
+  cluster.finish();
 }
 
 class SlowPagesTest : public PageReadLimitTest {

@@ -1,0 +1,49 @@
+# Admission: all lanes pace by the same backlog
+
+2027-01-10. It amends the [credits](admission-credits.md).
+
+## Problem
+
+With saturated commit threads on sixteen hosts, producers degraded themselves, and 7% of the light senders' transfers met a refusal. `CommitOverloadTest` gives eight simulated
+producers a commit cost for each transaction. With equal costs nothing was refused, which is why four real producers had not shown it. A difference of 3% between neighbours sufficed.
+
+- Each lane counted its *own* commit lag as the queue. A slow host throttled its lane to nothing, which saves it an eighth of its work, and the fast lanes took that share.
+  So the cluster ran at the leader's rate, and every slower host fell behind.
+- A host that had fallen behind by 350 ms refused all its open submissions.
+- Before any measurement, the window was the provers' nominal rate times the target delay. With cheap proofs that is 5 s of commits, and clients have that much after an outage.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pace by the slowest serving producer | Not built. Pacing keeps its lag below the limit for degradation, so one slow or lying host would set the rate for ever. |
+| Report each commit thread's measured rate | Not built. Small blocks underestimate it, so a step from idle would meet a slow start. |
+| Use the finalized heights that the statuses already have | Not built. They are up to 100 ms old, and the vote rounds hide another 250 ms of lag. |
+| **Each producer reports its local backlog, which is 0 when it keeps up. A lane adds that of two-thirds of the candidates, or the leader's.** | Chosen. The leader's counts only up to what is proven and not released, so a lie adds at most a constant delay. |
+| Never degrade for a commit lag | Not built. The slowest third must lose its clients, since its lag is unbounded. |
+| **Such a producer first reports not ready, and refuses only 2 s later** | Chosen. Clients poll every 250 ms. One that finalizes nothing for 300 ms, or has no local backlog, still refuses at once. |
+| **The window starts at four full blocks, and grows to twice what was proven in a target delay** | Chosen. That is above the nominal window of the reference profile, and covers a step from idle to 600,000 a second. |
+
+## Measurements
+
+Simulated: 12 s at twice a capacity of 4,000 a second, with 24,000 light transfers. Each cell has the light p99 in ms and the light transfers that met a refusal, for one seed.
+
+| Step between the hosts' rates; seed offset | Before | Shared finalization lag, and the delayed refusal | Also the shared commit lag |
+|---|---|---|---|
+| 3%; 2 | 1,169; 588 | 1,197; 18 | 1,102; 7 |
+| 3%; 7 | 2,489; 564 | 1,474; 213 | 1,290; 133 |
+| 10%; 2 | 2,872; 1,241 | 1,608; 155 | 1,345; 15 |
+| 10%; 7 | 3,844; 1,019 | 2,080; 133 | 1,044; 16 |
+
+The last column also had three [experiments against stalls](admission-jitter.md#later-refusals). Goodput stayed at 99% or more of the rate that two-thirds of the hosts have.
+
+## Cost
+
+The capacity is that of the two-thirds quantile instead of the leader's: 3,960 instead of 5,233 a second in the last row, where the difference had been a growing lag of six hosts.
+`HolderStatus` has 8 more bytes. A slow leader still sets the rate, and is not replaced for that.
+
+## What remains
+
+- The remaining refusals are `overloaded`, and probably arise because lanes have equal shares: the neighbour of a lagging producer gets the light senders of both.
+- A producer whose *execution* lags still throttles only its own lane.
+- Light senders wait up to 1.6 s in the first two seconds, and their p99 is 1.0 to 1.3 s against a target of 1.
