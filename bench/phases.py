@@ -69,7 +69,7 @@ PHASES = (
           idle_category="protocol"),
     Phase("Executed", "producer", "block_executed", after=("batches_received",), queues=("execute", "id-prefetch"),
           idle_category="protocol"),
-    Phase("Witnesses sent", "producer", "witness_sent", after=("lease_started",), queues=("commit",),
+    Phase("Witnesses sent", "producer", "witness_sent", after=("lease_started",), queues=("commit", "witness"),
           idle_category="protocol", work_event="lease_started"),
     Phase("State committed", "producer", "state_committed", after=("block_executed",), queues=("commit",)),
     Phase("First witness received", "prover", "witness_received", work_event="witness_received"),

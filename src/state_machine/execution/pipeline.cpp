@@ -7,6 +7,12 @@
 namespace proofledger {
 namespace {
 
+using Kind = CommitCall::Kind;
+
+constexpr unsigned witness_thread_count_max = 4;
+/// The commit thread extracts the paths of this many id slots itself, sooner than the protocol thread passes them on.
+constexpr size_t inline_slot_count_max = 16;
+
 /// Returns a callback for an optional result, which passes on only a present one.
 template <typename Callback>
 auto ignore_skipped_call(Callback on_done) {
@@ -19,7 +25,9 @@ auto ignore_skipped_call(Callback on_done) {
 
 Pipeline::Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(const BlockHeader&)> on_committed)
     : execute_queue_(scheduler.create_job_queue("execute", 1)),
-      commit_queue_(scheduler.create_job_queue("commit", 1)),
+      commit_queue_(scheduler),
+      witness_queue_(scheduler.create_job_queue("witness", 1)),
+      witness_workers_(std::min(get_core_count(), witness_thread_count_max)),
       executor_(std::move(state.executor)),
       committer_(std::move(state.committer)),
       id_store_(std::move(state.id_store)),
@@ -39,29 +47,33 @@ std::optional<std::invoke_result_t<const Call&>> Pipeline::call_committer(const 
 }
 
 template <typename Call, typename OnDone>
-void Pipeline::run_commit_job(Call call, OnDone on_done) {
+void Pipeline::run_commit_job(CommitCall order, Call call, OnDone on_done) {
+  // No witness may overtake the job that appends its block.
+  if (!unappended_blocks_.empty() && order.kind != Kind::append) order = {};
   auto work = [this, blocks = std::exchange(unappended_blocks_, {}), call = std::move(call)] {
     return call_committer([&] {
       for (const ExecutedBlockPtr& block : blocks) committer_->append_block(block);
       return call();
     });
   };
-  run_job(commit_queue_, std::move(work), std::move(on_done));
+  commit_queue_.submit(order, std::move(work), std::move(on_done));
 }
 
 template <typename Call, typename OnDone>
 void Pipeline::run_read_job(Call call, OnDone on_done) {
   if (is_inside_group_) finalize_committer();
-  run_commit_job(std::move(call), std::move(on_done));
+  run_commit_job({Kind::finalized_state}, std::move(call), std::move(on_done));
 }
 
 void Pipeline::finalize_committer() {
   is_inside_group_ = false;
-  submit_commit_job([this, height = finalized_header_.height] { committer_->finalize(height); });
+  submit_commit_job({Kind::finalized_state},
+                    [this, height = finalized_header_.height] { committer_->finalize(height); });
 }
 
-void Pipeline::submit_commit_job(Callback call) {
+void Pipeline::submit_commit_job(const CommitCall& order, Callback call) {
   run_commit_job(
+      order,
       [call = std::move(call)] {
         call();
         return std::monostate();
@@ -107,7 +119,7 @@ void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) 
     ambiguous_heights_.insert(descriptor.height);
   }
   unappended_blocks_.push_back(executed);
-  if (descriptor.height > grouped_height_) submit_commit_job([] {});
+  if (descriptor.height > grouped_height_) submit_commit_job({Kind::append}, [] {});
   record_trace_event("block_executed", descriptor.height);
   memory_weight_ += block->memory_weight;
   executor_->set_id_read_set(nullptr);
@@ -131,7 +143,7 @@ std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
   }
   executor_->set_id_read_set(nullptr);
   ambiguous_heights_.erase(ambiguous_heights_.upper_bound(height), ambiguous_heights_.end());
-  submit_commit_job([this, height] { committer_->roll_back(height); });
+  submit_commit_job({Kind::barrier}, [this, height] { committer_->roll_back(height); });
   committed_height_ = std::min(committed_height_, height);
   commit_requested_height_ = std::min(commit_requested_height_, height);
   return dropped;
@@ -139,8 +151,13 @@ std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
 
 void Pipeline::commit_through(Height height) {
   while (commit_requested_height_ < std::min(height, get_executed_height())) {
-    run_commit_job([this, next = ++commit_requested_height_] { return committer_->commit_block(next); },
-                   ignore_skipped_call(std::bind_front(&Pipeline::store_committed_block, this)));
+    const Height next = ++commit_requested_height_;
+    run_commit_job(
+        {Kind::commit, next}, [this, next] { return committer_->commit_block(next); },
+        ignore_skipped_call([this](CommittedBlockPtr committed) {
+          rewind_cost_meter_.add_block(commit_queue_.get_cursor_time(), committed->header.transaction_count);
+          store_committed_block(std::move(committed));
+        }));
   }
 }
 
@@ -150,10 +167,11 @@ void Pipeline::commit_final_blocks(std::vector<BlockHeader> headers) {
                        header.height, commit_requested_height_);
     tail_.at(commit_requested_height_++ - finalized_header_.height).skips_state_root = &header != &headers.back();
   }
-  run_commit_job([this, headers = std::move(headers)] { return committer_->commit_final_blocks(headers); },
-                 ignore_skipped_call([this](const std::vector<CommittedBlockPtr>& blocks) {
-                   for (const CommittedBlockPtr& block : blocks) store_committed_block(block);
-                 }));
+  run_commit_job(
+      {Kind::barrier}, [this, headers = std::move(headers)] { return committer_->commit_final_blocks(headers); },
+      ignore_skipped_call([this](const std::vector<CommittedBlockPtr>& blocks) {
+        for (const CommittedBlockPtr& block : blocks) store_committed_block(block);
+      }));
 }
 
 void Pipeline::store_committed_block(CommittedBlockPtr committed) {
@@ -191,8 +209,8 @@ void Pipeline::replace_state(std::unique_ptr<Executor> empty_executor, std::func
   is_replacing_state_ = true;
   is_inside_group_ = false;
   prefetcher_.clear_read_set();
-  run_job(
-      commit_queue_,
+  commit_queue_.submit(
+      {Kind::barrier},
       [this, old_executor = std::exchange(executor_, std::move(empty_executor)),
        old_ids = std::exchange(id_store_, std::make_shared<IdStore>()), load = std::move(load)]() mutable {
         old_executor.reset();
@@ -213,13 +231,47 @@ void Pipeline::replace_state(std::unique_ptr<Executor> empty_executor, std::func
       });
 }
 
-void Pipeline::build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done) {
-  run_commit_job([this, range] { return committer_->build_witness(range); }, ignore_skipped_call(std::move(on_done)));
+void Pipeline::build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done,
+                             std::stop_token stop_token) {
+  const auto capture = [this, range, stop_token]() -> std::optional<CapturedWitness> {
+    if (stop_token.stop_requested()) return std::nullopt;
+    CapturedWitness captured = committer_->capture_witness(range);
+    if (captured.count_slots() > inline_slot_count_max) return captured;
+    WorkerPool calling_thread(1);
+    return CapturedWitness{.witness = complete_witness(std::move(captured), calling_thread)};
+  };
+  auto on_captured = [this, stop_token = std::move(stop_token),
+                      on_done = std::move(on_done)](std::optional<CapturedWitness> captured) {
+    if (!captured) return;
+    if (!captured->id_paths.empty()) return start_witness_completion(std::move(*captured), stop_token, on_done);
+    if (!stop_token.stop_requested()) on_done(std::move(captured->witness));
+  };
+  run_commit_job({Kind::witness, range.height, range.begin}, capture, ignore_skipped_call(std::move(on_captured)));
+}
+
+void Pipeline::start_witness_completion(CapturedWitness captured, std::stop_token stop_token,
+                                        std::function<void(SegmentWitness)> on_done) {
+  auto complete = [this, stop_token, captured = std::move(captured)]() mutable -> std::optional<SegmentWitness> {
+    // It may be the last owner of many nodes, which the protocol thread should not free.
+    CapturedWitness owned = std::move(captured);
+    if (stop_token.stop_requested()) return std::nullopt;
+    try {
+      return complete_witness(std::move(owned), witness_workers_);
+    } catch (const IdPageError&) {
+      // The id store has recorded the failure, so the holder replaces the state.
+      return std::nullopt;
+    }
+  };
+  run_job(witness_queue_, std::move(complete),
+          [stop_token = std::move(stop_token), on_done = std::move(on_done)](std::optional<SegmentWitness> witness) {
+            if (witness && !stop_token.stop_requested()) on_done(std::move(*witness));
+          });
 }
 
 void Pipeline::compute_checkpoint(Height height, uint32_t transaction_index, std::function<void(Checkpoint)> on_done) {
-  run_commit_job([=, this] { return committer_->compute_checkpoint(height, transaction_index); },
-                 ignore_skipped_call(std::move(on_done)));
+  run_commit_job(
+      {Kind::barrier}, [=, this] { return committer_->compute_checkpoint(height, transaction_index); },
+      ignore_skipped_call(std::move(on_done)));
 }
 
 void Pipeline::share_prover(std::function<void(AccountProverPtr)> on_done) {

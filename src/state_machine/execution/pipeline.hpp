@@ -3,8 +3,11 @@
 #include <deque>
 #include <functional>
 #include <set>
+#include <stop_token>
 
+#include "execution/commit_queue.hpp"
 #include "execution/id_prefetcher.hpp"
+#include "execution/rewind_cost_meter.hpp"
 #include "ledger/committer.hpp"
 #include "ordering/manifest.hpp"
 #include "runtime/runtime.hpp"
@@ -43,8 +46,9 @@ struct PinnedIds {
 };
 
 /// The three cursors of a producer: finalized <= committed <= executed. Only the protocol thread moves them. A large
-/// block executes on a second thread. The state tree lives on a third, which applies calls in the order in which they
-/// are made here. Once one of them fails to read a page of ids, all are skipped until replace_state().
+/// block executes on a second thread. The state tree lives on a third, which applies calls in the order of a
+/// CommitQueue, and a fourth completes witnesses. Once one of them fails to read a page of ids, all are skipped until
+/// replace_state().
 class Pipeline {
  public:
   /// Calls `on_committed` for each block, by ascending height, when its header is known.
@@ -82,7 +86,9 @@ class Pipeline {
 
   // The next two take the height of an executed block. `on_done` is called even if that block is dropped meanwhile, but
   // not if the call is skipped.
-  void build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done);
+  /// Also skips the remaining work and `on_done` once `stop_token` has a request, or if a page of ids cannot be read.
+  void build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done,
+                     std::stop_token stop_token = {});
   void compute_checkpoint(Height height, uint32_t transaction_index, std::function<void(Checkpoint)> on_done);
   /// Passes a prover whose state is at least at the finalized height of this call. It must not be kept for long, and
   /// is null if a page of ids cannot be read.
@@ -116,6 +122,9 @@ class Pipeline {
   /// Returns the heights of the tail's blocks that applied a membership change which their certified header may skip.
   const std::set<Height>& get_ambiguous_heights() const { return ambiguous_heights_; }
 
+  /// Returns about what the state tree needs to move back over a transaction and forward again.
+  std::chrono::nanoseconds get_rewind_cost() const { return rewind_cost_meter_.get_cost(); }
+
   bool is_replacing_state() const { return is_replacing_state_; }
   /// False while the state is replaced, and if the producer started without one. No block may then be executed.
   bool has_state() const { return executor_->get_account_count() != 0; }
@@ -127,18 +136,24 @@ class Pipeline {
   template <typename Call>
   std::optional<std::invoke_result_t<const Call&>> call_committer(const Call& call);
   template <typename Call, typename OnDone>
-  void run_commit_job(Call call, OnDone on_done);
+  void run_commit_job(CommitCall order, Call call, OnDone on_done);
   /// For a call that reads the finalized state.
   template <typename Call, typename OnDone>
   void run_read_job(Call call, OnDone on_done);
-  void submit_commit_job(Callback call);
+  void submit_commit_job(const CommitCall& order, Callback call);
+  void start_witness_completion(CapturedWitness captured, std::stop_token stop_token,
+                                std::function<void(SegmentWitness)> on_done);
   void finalize_committer();
   void select_read_set(const OrderedBlock& block);
   void append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed);
   void store_committed_block(CommittedBlockPtr committed);
 
   JobQueue& execute_queue_;
-  JobQueue& commit_queue_;
+  CommitQueue commit_queue_;
+  JobQueue& witness_queue_;
+  /// Used only by jobs of witness_queue_.
+  WorkerPool witness_workers_;
+  RewindCostMeter rewind_cost_meter_;
   std::unique_ptr<Executor> executor_;
   /// Used only by jobs of commit_queue_.
   std::shared_ptr<Committer> committer_;

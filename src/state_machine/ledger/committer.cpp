@@ -14,8 +14,9 @@
 namespace proofledger {
 namespace {
 
-/// From this size on, the cursor moves while a block's outcome tree is hashed.
-constexpr size_t parallel_transaction_count_min = 4096;
+/// From this size on, other threads build a block's outcome tree and its update of the finalized tree.
+constexpr size_t parallel_transaction_count_min = 2048;
+constexpr unsigned thread_count_max = 8;
 
 /// The point before the transaction `index` of the block at `height`. The index may equal the transaction count.
 struct Position {
@@ -97,6 +98,7 @@ class CursorCommitter final : public Committer {
                        finalized_header_.height);
     if (height >= get_last_height()) return;
     move_cursor(std::min(cursor_, Position{height + 1, 0}));
+    if (deferred_update_height_ > height) deferred_update_height_ = 0;
     tail_.resize(height - finalized_header_.height);
     committed_height_ = std::min(committed_height_, height);
   }
@@ -105,14 +107,17 @@ class CursorCommitter final : public Committer {
     PROOFLEDGER_ASSERT(height <= committed_height_, "finalized height {} is above committed height {}", height,
                        committed_height_);
     if (height > finalized_header_.height && !get_tail_block(height).finalized_update) verify_state_root(height);
+    if (deferred_update_height_ <= height) create_deferred_update();
     move_cursor(std::max(cursor_, Position{height + 1, 0}));
     for (; finalized_header_.height < height; tail_.pop_front()) {
       while (!tail_.front().finalized_update) tail_.pop_front();
       const TailBlock& block = tail_.front();
       const auto lock = mutex_.lock_for_write();
       is_finalizing_ = true;
-      store_.finalize(block.committed->header.height);
-      finalized_tree_.apply_update(*block.finalized_update);
+      run_tasks(2, block.committed->header.transaction_count, [&](size_t task_index) {
+        if (task_index == 0) store_.finalize(block.committed->header.height);
+        if (task_index == 1) finalized_tree_.apply_update(*block.finalized_update);
+      });
       finalized_header_ = block.committed->header;
       finalized_registry_hash_ = hash_registry(store_.get_finalized_registry());
       is_finalizing_ = false;
@@ -134,6 +139,10 @@ class CursorCommitter final : public Committer {
   }
 
   SegmentWitness build_witness(const SegmentRange& range) override {
+    return complete_witness(capture_witness(range), workers_);
+  }
+
+  CapturedWitness capture_witness(const SegmentRange& range) override {
     const Block& block = *get_tail_block(range.height).executed->block;
     const std::span<const Transaction> transactions = block.transactions;
     PROOFLEDGER_ASSERT(
@@ -157,15 +166,15 @@ class CursorCommitter final : public Committer {
       witness.accounts[index].entry_count = store_.get_entry_counts().get_count(witness.account_ids[index]);
       witness.accounts[index].controls = store_.get_controls(witness.account_ids[index]);
     }
-    for (const PartialIdTrie& trie :
-         ids_.extract_all_paths(list_witness_slots(witness.transactions, witness.account_count))) {
-      witness.id_tries.push_back(encode(trie));
-    }
     export_witness_reservations(witness, [this](AccountId account_id) -> const ReservationSet& {
       return store_.get_reservation_set(account_id);
     });
     export_witness_registry(store_.get_registry(), hash_registry(store_.get_registry()), witness);
-    return witness;
+    std::vector<CapturedWitness::IdPaths> id_paths;
+    for (auto& [account_id, slots] : list_witness_slots(witness.transactions, witness.account_count)) {
+      id_paths.push_back({ids_.get_trie(account_id), std::move(slots)});
+    }
+    return {std::move(witness), std::move(id_paths)};
   }
 
   Checkpoint compute_checkpoint(Height height, uint32_t transaction_index) override {
@@ -243,7 +252,7 @@ class CursorCommitter final : public Committer {
     TailBlock& block = get_tail_block(height);
     block.committed->header = derive_header(block.executed->membership->membership.epoch, parent,
                                             block.executed->block->descriptor, progress);
-    create_finalized_update(height);
+    defer_finalized_update(height);
     committed_height_ = height;
   }
 
@@ -262,7 +271,7 @@ class CursorCommitter final : public Committer {
       if (parent != header) return;
     }
     for (const BlockHeader& header : headers) get_tail_block(header.height).committed->header = header;
-    create_finalized_update(last_height);
+    defer_finalized_update(last_height);
     committed_height_ = last_height;
   }
 
@@ -271,11 +280,19 @@ class CursorCommitter final : public Committer {
     const Hash state_root = compute_progress({height, get_transaction_count(height)}).state_root;
     PROOFLEDGER_ASSERT(state_root == get_tail_block(height).committed->header.state_root,
                        "execution of block {} does not give the state root of its final header", height);
-    create_finalized_update(height);
+    defer_finalized_update(height);
   }
 
   /// The tree must be up to date with the end of the block at `height`.
-  void create_finalized_update(Height height) {
+  void defer_finalized_update(Height height) {
+    get_tail_block(height).finalized_update.emplace();
+    deferred_update_height_ = height;
+  }
+
+  /// Reads only the tree's nodes, so the cursor may move meanwhile.
+  void create_deferred_update() {
+    const Height height = std::exchange(deferred_update_height_, 0);
+    if (height == 0) return;
     std::vector blocks{get_tail_block(height).executed};
     for (Height previous = height - 1;
          previous > finalized_header_.height && !get_tail_block(previous).finalized_update; --previous) {
@@ -285,7 +302,8 @@ class CursorCommitter final : public Committer {
     get_tail_block(height).finalized_update = FinalizedTree::create_update(tree_, blocks);
   }
 
-  /// Moves the cursor to `position`, and builds the outcomes of the blocks from `first_height` up to it.
+  /// Moves the cursor to `position`, and builds the outcomes of the blocks from `first_height` up to it. Must precede
+  /// each update of the tree.
   void prepare_position(Height first_height, Position position) {
     std::vector<TailBlock*> blocks;
     size_t transaction_count = 0;
@@ -296,13 +314,19 @@ class CursorCommitter final : public Committer {
     }
     const auto run_task = [&](size_t task_index) {
       if (task_index == 0) return move_cursor(position);
-      TailBlock& block = *blocks[task_index - 1];
+      if (task_index == 1) return create_deferred_update();
+      TailBlock& block = *blocks[task_index - 2];
       block.committed = std::make_shared<CommittedBlock>(
           CommittedBlock{.executed = block.executed,
                          .outcomes = build_block_outcomes(*block.executed->block, block.executed->results)});
     };
-    if (transaction_count >= parallel_transaction_count_min) return workers_.run_tasks(blocks.size() + 1, run_task);
-    for (size_t task_index = 0; task_index <= blocks.size(); ++task_index) run_task(task_index);
+    run_tasks(blocks.size() + 2, transaction_count, run_task);
+  }
+
+  /// Uses other threads only if the tasks cover enough transactions.
+  void run_tasks(size_t task_count, size_t transaction_count, const std::function<void(size_t)>& run_task) {
+    if (transaction_count >= parallel_transaction_count_min) return workers_.run_tasks(task_count, run_task);
+    for (size_t task_index = 0; task_index < task_count; ++task_index) run_task(task_index);
   }
 
   /// Moves the cursor to `position` and brings the tree up to date.
@@ -385,14 +409,16 @@ class CursorCommitter final : public Committer {
   IdTrieView ids_;
   /// Its current version is the state at cursor_.
   AccountStore store_{ids_};
-  StateTree tree_{store_, ids_};
+  WorkerPool workers_{std::min(get_core_count(), thread_count_max)};
+  StateTree tree_{store_, ids_, workers_};
   FinalizedTree finalized_tree_;
-  WorkerPool workers_{3};
   std::optional<Hash> initial_root_;
   BlockHeader finalized_header_;
   /// The blocks above the finalized one. Those up to committed_height_ have headers.
   std::deque<TailBlock> tail_;
   Height committed_height_ = 0;
+  /// Unless it is 0, the tree's nodes are those after this block, and its finalized_update is still empty.
+  Height deferred_update_height_ = 0;
   /// At most the start of the block after the last appended one.
   Position cursor_;
 };

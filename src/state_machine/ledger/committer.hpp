@@ -1,9 +1,9 @@
 #pragma once
 
 #include "ledger/account_prover.hpp"
+#include "ledger/captured_witness.hpp"
 #include "ledger/executor.hpp"
 #include "ledger/id_proof.hpp"
-#include "ledger/segment.hpp"
 
 namespace proofledger {
 
@@ -56,6 +56,8 @@ class Committer : public AccountProver {
   /// header of the result names the block.
   virtual std::vector<CommittedBlockPtr> commit_final_blocks(std::span<const BlockHeader> headers) = 0;
   /// Cheapest when called with ascending ranges, before commit_block() of that height.
+  virtual CapturedWitness capture_witness(const SegmentRange& range) = 0;
+  /// Captures and completes the witness.
   virtual SegmentWitness build_witness(const SegmentRange& range) = 0;
   /// Returns the checkpoint after the first `transaction_index` transactions of a block, which must have more.
   virtual Checkpoint compute_checkpoint(Height height, uint32_t transaction_index) = 0;

@@ -14,7 +14,9 @@ std::map<AccountId, std::vector<IdSlot>> list_witness_slots(std::span<const Tran
   std::map<AccountId, std::vector<IdSlot>> slots;
   for (const Transaction& transaction : transactions) {
     visit_id_slots(transaction, [&](AccountId account_id, const IdSlot& slot) {
-      if (account_id < account_count) slots[account_id].push_back(slot);
+      if (account_id >= account_count) return;
+      std::vector<IdSlot>& account_slots = slots[account_id];
+      if (account_slots.empty() || account_slots.back() != slot) account_slots.push_back(slot);
     });
   }
   return slots;

@@ -23,7 +23,6 @@ constexpr size_t task_size_divisor = 32;
 constexpr size_t prefetch_distance = 16;
 /// Each task of build_root() hashes the subtree of one node at this level.
 constexpr uint32_t build_task_level = 16;
-constexpr unsigned thread_count_max = 8;
 
 size_t get_level_width(size_t account_count, uint32_t level) {
   return (account_count + (size_t{1} << level) - 1) >> level;
@@ -113,9 +112,6 @@ void prefetch_buckets(const AccountStore& store, std::span<const uint32_t> bucke
 }
 
 }  // namespace
-
-StateTree::StateTree(const AccountStore& store, const IdTrieView& ids)
-    : store_(store), ids_(ids), workers_(std::min(get_core_count(), thread_count_max)) {}
 
 Hash StateTree::build_root() {
   resize_levels();

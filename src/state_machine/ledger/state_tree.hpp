@@ -14,8 +14,9 @@ class StateTree {
   /// Unpaired nodes are promoted, so this level holds the root for every account count.
   static constexpr uint32_t root_level = 32;
 
-  /// `store` and its view `ids` must outlive the tree.
-  StateTree(const AccountStore& store, const IdTrieView& ids);
+  /// `store`, its view `ids` and `workers` must outlive the tree.
+  StateTree(const AccountStore& store, const IdTrieView& ids, WorkerPool& workers)
+      : store_(store), ids_(ids), workers_(workers) {}
 
   /// Records that an account changed, was appended, or became the last one by a removal.
   void invalidate_account(AccountId account_id) { dirty_buckets_.push_back(account_id >> bucket_level); }
@@ -64,13 +65,13 @@ class StateTree {
 
   const AccountStore& store_;
   const IdTrieView& ids_;
+  WorkerPool& workers_;
   /// The levels below bucket_level are empty.
   std::array<FlatArray<Hash>, root_level + 1> levels_;
   SectionTable sections_;
   /// Both are unsorted, with duplicates.
   std::vector<uint32_t> dirty_buckets_;
   std::vector<AccountId> dirty_section_accounts_;
-  WorkerPool workers_;
 };
 
 }  // namespace proofledger

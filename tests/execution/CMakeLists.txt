@@ -1,0 +1,1 @@
+add_module_tests(execution proofledger_execution proofledger_net simulator test_support)
