@@ -274,6 +274,28 @@ TEST(LedgerProperty, ReplayedSegmentsDeriveTheCheckpointsOfTheCommitter) {
   });
 }
 
+/// Completes each witness some rollbacks, finalizations or blocks after its capture.
+struct CapturedWitnessChecker {
+  void operator()(RandomLedger& random) {
+    for (WorkerPool workers(1); !captures.empty() && random.draw_integer(0, 2) == 0; captures.pop_front()) {
+      RC_ASSERT(encode(complete_witness(captures.front().first, workers)) == captures.front().second);
+    }
+    const std::optional<Height> height = draw_tail_height(random);
+    const uint32_t end = height ? random.get_block(*height).descriptor.transaction_count : 0;
+    if (end == 0) return;
+    Committer& committer = *random.get_ledger().committer;
+    const SegmentRange range{*height, random.draw_integer<uint32_t>(0, end - 1), end};
+    CapturedWitness captured = committer.capture_witness(range);
+    captures.emplace_back(std::move(captured), encode(committer.build_witness(range)));
+  }
+
+  std::deque<std::pair<CapturedWitness, Bytes>> captures;
+};
+
+TEST(LedgerProperty, CapturedWitnessesDoNotChangeWithTheLedger) {
+  check_random_histories({}, CapturedWitnessChecker());
+}
+
 TEST(LedgerProperty, SplitWitnessesEqualThoseOfTheCommitter) {
   check_random_histories({.step_count_max = 12}, [](RandomLedger& random) {
     const std::optional<Height> height = draw_tail_height(random);

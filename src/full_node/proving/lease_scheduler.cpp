@@ -115,8 +115,8 @@ bool LeaseScheduler::is_waiting_cheaper(const BlockKey& block, const ProofRange&
   const Pipeline& pipeline = context_.pipeline;
   const uint64_t rewound_count = pipeline.count_transactions(std::max(block.height, pipeline.get_committed_height())) -
                                  pipeline.count_transactions(block.height);
-  const auto wait =
-      std::min<std::chrono::nanoseconds>(rewind_cost * static_cast<int64_t>(rewound_count), rewind_wait_max);
+  const auto wait = std::min<std::chrono::nanoseconds>(pipeline.get_rewind_cost() * static_cast<int64_t>(rewound_count),
+                                                       rewind_wait_max);
   return std::ranges::any_of(table_.get_records(block), [&](const LeaseTable::Record& record) {
     return record.lease.range.contains(range) && context_.holder.peers.is_responsive(record.lease.producer_index) &&
            context_.holder.get_time() - record.grant_time < wait;

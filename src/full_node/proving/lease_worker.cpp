@@ -47,6 +47,7 @@ void LeaseWorker::update() {
   for (auto entry = tasks_.begin(); entry != tasks_.end();) {
     if (is_obsolete(entry->first, entry->second) || deliver_existing_proof(entry->first)) {
       if (entry->second.id != 0) context_.provers.cancel_task(entry->second.id);
+      entry->second.witness_stop_source.request_stop();
       entry = tasks_.erase(entry);
     } else {
       if (entry->second.id != 0) running_count += entry->first.range.get_size();
@@ -113,7 +114,7 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
                             const ProofCallback& on_done) {
   const uint32_t transaction_count = context_.get_block(key.block.height).descriptor.transaction_count;
   const SegmentRange witness_range{key.block.height, range.begin, std::min(range.end, transaction_count)};
-  context_.pipeline.build_witness(witness_range, [=, this](SegmentWitness witness) {
+  const auto submit_witness = [=, this](SegmentWitness witness) {
     if (!is_running(key, id)) return;
     context_.record_step(range.begin == key.range.begin ? "first_witness" : "later_witness", tasks_.at(key).start_time);
     context_.provers.submit_job(
@@ -130,7 +131,8 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
           on_done(std::move(proof));
         },
         plan.prover_index, tasks_.at(key).on_partial);
-  });
+  };
+  context_.pipeline.build_witness(witness_range, submit_witness, tasks_.at(key).witness_stop_source.get_token());
 }
 
 void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
@@ -139,6 +141,7 @@ void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
   ProverReport report = context_.provers.compute_report(tasks_.at(key).owner_index);
   report.lease_begin = key.range.begin;
   const std::optional<CollectionId> collection = tasks_.at(key).collection;
+  tasks_.at(key).witness_stop_source.request_stop();
   tasks_.erase(key);
   context_.holder.request_update();
   if (proof) {

@@ -49,6 +49,8 @@ class LeaseWorker {
     std::optional<CollectionId> collection;
     /// Set if the proofs of the jobs are published without a merge.
     PartialProofCallback on_partial;
+    /// Cancels the witnesses that are not built yet.
+    std::stop_source witness_stop_source;
   };
 
   bool is_on_other_fork(const BlockKey& block) const;

@@ -6,8 +6,6 @@
 
 namespace proofledger {
 
-/// About what a state tree needs to move back over a transaction and forward again.
-inline constexpr auto rewind_cost = 1500ns;
 inline constexpr Duration rewind_wait_max = 600ms;
 
 /// What the parts of the proving pipeline share.
@@ -61,7 +59,7 @@ struct ProvingContext {
   /// of the block at `height`, that takes at most rewind_wait_max, or if segments take longer anyway.
   bool is_within_rewind_limit(Height height, Height proven_height) const {
     const uint64_t count = pipeline.count_transactions(height - 1) - pipeline.count_transactions(proven_height);
-    return rewind_cost * static_cast<int64_t>(count) <= rewind_wait_max ||
+    return pipeline.get_rewind_cost() * static_cast<int64_t>(count) <= rewind_wait_max ||
            costs.estimate_segment(costs.get_segment_size()) > rewind_wait_max;
   }
 
