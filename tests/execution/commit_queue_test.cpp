@@ -13,18 +13,23 @@ using Kind = CommitCall::Kind;
 
 class CommitQueueTest : public testing::Test {
  protected:
+  CommitQueueTest() {
+    host.settings.adjust_job_duration = [](std::string_view, Duration) { return CommitQueue::backlog_delay_min; };
+  }
+
   void submit(const std::string& name, const CommitCall& call) {
     queue.submit(call, [name] { return name; }, [this](const std::string& result) { names.push_back(result); });
   }
 
   /// Returns the names of the calls in the order of their completion.
   std::vector<std::string> run_calls() {
-    simulator.run_for(1s);
+    simulator.run_for(10s);
     return std::exchange(names, {});
   }
 
   Simulator simulator{1};
-  CommitQueue queue{simulator.add_host(make_producer_id(0)).start_runtime().scheduler};
+  SimulatedHost& host = simulator.add_host(make_producer_id(0));
+  CommitQueue queue{host.start_runtime().scheduler};
   std::vector<std::string> names;
 };
 

@@ -14,6 +14,7 @@ bool is_witness_before(const CommitCall& left, const CommitCall& right) {
 }  // namespace
 
 void CommitQueue::submit_entry(Entry entry) {
+  entry.submit_time = scheduler_.get_time();
   std::unique_lock lock(mutex_);
   if (entry.call.kind == Kind::witness) ++witness_count_;
   entries_.push_back(std::move(entry));
@@ -46,6 +47,7 @@ CommitQueue::Entry CommitQueue::take_next_entry() {
 std::deque<CommitQueue::Entry>::iterator CommitQueue::select_next_entry() {
   const auto oldest = entries_.begin();
   if (witness_count_ == 0 || oldest->overtaking_count >= overtaking_count_max) return oldest;
+  if (scheduler_.get_time() - oldest->submit_time < backlog_delay_min) return oldest;
   auto witness = entries_.end();
   for (auto entry = oldest; entry != entries_.end() && entry->call.kind != Kind::barrier; ++entry) {
     if (entry->call.kind != Kind::witness) continue;

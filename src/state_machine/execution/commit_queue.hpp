@@ -28,13 +28,17 @@ struct CommitCall {
   uint32_t transaction_index = 0;
 };
 
-/// Runs the calls of a committer on one thread. They run in submission order, except that the witness with the lowest
-/// position runs first, after the appends and the commits of lower blocks that were submitted before it. So a prover
-/// does not wait for finalization, and the cursor does not pass a position that a queued witness needs.
+/// Runs the calls of a committer on one thread. They run in submission order while the thread keeps up. Behind a
+/// backlog, the witness with the lowest position runs first, after the appends and the commits of lower blocks that
+/// were submitted before it. So a prover does not wait for finalization, and the cursor does not pass a position that a
+/// queued witness needs.
 class CommitQueue {
  public:
   /// The oldest call runs once this many have overtaken it, so that finalization proceeds under any load.
   static constexpr uint32_t overtaking_count_max = 32;
+
+  /// The queue has a backlog if its oldest call has waited this long.
+  static constexpr Duration backlog_delay_min = 2ms;
 
   explicit CommitQueue(Scheduler& scheduler)
       : scheduler_(scheduler), job_queue_(scheduler.create_job_queue("commit", 1)) {}
@@ -54,6 +58,7 @@ class CommitQueue {
     CommitCall call;
     Callback work;
     Callback on_done;
+    TimePoint submit_time;
     uint32_t overtaking_count = 0;
   };
 

@@ -59,6 +59,8 @@ class CursorCommitter final : public Committer {
     store_.set_control_listener([this](AccountId account_id) { tree_.invalidate_sections(account_id); });
   }
 
+  void reserve_accounts(uint32_t account_count) override { store_.reserve_accounts(account_count); }
+
   void append_accounts(std::span<const Account> accounts) override {
     store_.append_accounts(accounts);
     initial_root_.reset();
@@ -262,6 +264,7 @@ class CursorCommitter final : public Committer {
     BlockHeader parent = commit_parent(headers.front().height);
     const Height last_height = headers.back().height;
     prepare_position(headers.front().height, {last_height, get_transaction_count(last_height)});
+    ids_.update_tries_together();
     if (tree_.update_root() != headers.back().state_root) return;
     for (const BlockHeader& header : headers) {
       const ExecutedBlock& executed = *get_tail_block(header.height).executed;

@@ -32,6 +32,8 @@ class Committer : public AccountProver {
   /// `id_store` has the ids of the initial state. The committer adds those of the blocks that it finalizes.
   static std::unique_ptr<Committer> create(std::shared_ptr<IdStore> id_store);
 
+  /// See AccountStore::reserve_accounts().
+  virtual void reserve_accounts(uint32_t account_count) = 0;
   /// Loads the next accounts of the initial state.
   virtual void append_accounts(std::span<const Account> accounts) = 0;
   /// Sets the registry of the initial state. Only the root of a genesis state can be computed without it.
