@@ -2,4 +2,4 @@ add_module(cli proofledger_audit proofledger_backup proofledger_bench proofledge
   proofledger_governance proofledger_import proofledger_webhook CLI11::CLI11)
 
 add_executable(proofledger main.cpp)
-target_link_libraries(proofledger PRIVATE proofledger_cli)
+target_link_libraries(proofledger PRIVATE allocator proofledger_cli)
