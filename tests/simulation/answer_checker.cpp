@@ -146,8 +146,10 @@ void AnswerChecker::check_refusal(NodeId peer, const Refusal& refusal) {
                       description, transaction.expiry_height);
   } else if (const auto* change = find_kind<ChangeRegistry>(transaction.operation);
              change != nullptr && refusal.reason == RefusalReason::not_authorized) {
-    PROOFLEDGER_CHECK(change->delta.epoch < cluster_.get_final_epoch() ||
-                          change->delta.sequence < get_ledger().get_model().get_registry().sequence,
+    // The change signs generation 0, which is void during a suspension of payments.
+    const Registry& registry = get_ledger().get_model().get_registry();
+    PROOFLEDGER_CHECK(change->delta.epoch < cluster_.get_final_epoch() || change->delta.sequence < registry.sequence ||
+                          registry.are_payments_suspended(),
                       "{}, although no final block has ended its epoch or sequence", description);
   } else if (change == nullptr || refusal.reason != RefusalReason::invalid_fields) {
     PROOFLEDGER_CHECK(is_retryable(refusal.reason), "{}, a defect that it does not have", description);

@@ -76,6 +76,10 @@ void LedgerChecker::execute_in_model(const Transaction& transaction, Outcome out
   PROOFLEDGER_CHECK(!model_.find_skip_reason(transaction, descriptor) &&
                         (change == nullptr || change->delta.sequence == model_.get_registry().sequence),
                     "an invalid {} has an outcome at height {}", kind, descriptor.height);
+  const Registry& registry = model_.get_registry();
+  PROOFLEDGER_CHECK(!is_governance_change(transaction.operation) || !registry.are_payments_suspended() ||
+                        transaction.generation == registry.get_generation(),
+                    "a {} of another generation has an outcome at height {}", kind, descriptor.height);
   const Outcome expected = model_.execute_operation(transaction, descriptor);
   PROOFLEDGER_CHECK(outcome == expected, "a {} at height {} is {}, expected {}", kind, descriptor.height,
                     get_outcome_name(outcome), get_outcome_name(expected));
