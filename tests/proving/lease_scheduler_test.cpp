@@ -157,7 +157,7 @@ TEST_F(LeaseSchedulerTest, LeasesNoBlockFromWhichARepeatWouldRewindTooFar) {
   costs = CostModel({.transfer_cpu_us = 1}, 0, 4);
   ASSERT_FALSE(schedule_block(1).empty());
   const std::vector<Transaction> transactions(4000, {.operation = AtomicTransfer{.legs = std::vector<Leg>(16)}});
-  while (pipeline.count_transactions() * pipeline.get_rewind_cost() <= rewind_wait_max) {
+  while (pipeline.count_transactions() * RewindCostMeter::cost_min <= rewind_wait_max) {
     append_batches({hash_batch({.transactions = transactions})});
     const Height height = pipeline.get_executed_height();
     proofs.publish_proof(make_proof(get_boundary(height - 1), get_boundary(height)));

@@ -59,7 +59,8 @@ struct ProvingContext {
   /// of the block at `height`, that takes at most rewind_wait_max, or if segments take longer anyway.
   bool is_within_rewind_limit(Height height, Height proven_height) const {
     const uint64_t count = pipeline.count_transactions(height - 1) - pipeline.count_transactions(proven_height);
-    return pipeline.get_rewind_cost() * static_cast<int64_t>(count) <= rewind_wait_max ||
+    // Followers judge the leader by this limit, so it must not depend on a local measurement.
+    return RewindCostMeter::cost_min * static_cast<int64_t>(count) <= rewind_wait_max ||
            costs.estimate_segment(costs.get_segment_size()) > rewind_wait_max;
   }
 
