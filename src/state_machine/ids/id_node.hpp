@@ -141,7 +141,7 @@ class IdBucket : public SharedIdNode {
   void replace_page(const IdPage& page, IdEntrySpan written_states) const;
 
   void prefetch_base() const;
-  /// Starts to load the segments and the buffer. It reads the base, so it should follow prefetch_base().
+  /// Starts to load the segments, the buffer and a cached page. It reads the base, so it should follow prefetch_base().
   void prefetch_entries() const;
 
  private:

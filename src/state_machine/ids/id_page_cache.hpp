@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <mutex>
-#include <unordered_map>
 
 #include "ids/id_entry.hpp"
 
@@ -22,7 +22,12 @@ class IdPageCache {
   void insert_page(const Key& key, IdEntriesPtr entries);
 
  private:
-  using Pages = std::list<std::pair<Key, IdEntriesPtr>>;
+  struct CachedPage {
+    IdEntriesPtr entries;
+    std::list<Key>::iterator position;
+    /// The value of `move_count_` when its key last became the first of `keys_`.
+    uint64_t move_number = 0;
+  };
 
   /// File numbers are random.
   struct KeyHash {
@@ -33,8 +38,9 @@ class IdPageCache {
   std::mutex mutex_;
   uint64_t size_ = 0;
   /// The most recently used first.
-  Pages pages_;
-  std::unordered_map<Key, Pages::iterator, KeyHash> positions_;
+  std::list<Key> keys_;
+  uint64_t move_count_ = 0;
+  boost::unordered_flat_map<Key, CachedPage, KeyHash> pages_;
 };
 
 }  // namespace proofledger

@@ -135,14 +135,17 @@ AttemptStates read_id_states(const IdNodePtr& root, const IdSlot& slot) {
 std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests, WorkerPool& workers) {
   std::vector<PartialIdTrie::Node> roots(requests.size());
   std::vector<ExtractedPart> parts;
+  size_t slot_count = 0;
+  for (const IdPathRequest& request : requests) slot_count += request.slots.size();
+  const size_t task_size = compute_id_task_size(slot_count);
   for (size_t index = 0; index < requests.size(); ++index) {
     auto& [root, slots] = requests[index];
     if (root == nullptr) continue;
     slots = sort_slots(slots);
-    extract_branches({root, slots, &roots[index]}, id_task_slot_count_min,
+    extract_branches({root, slots, &roots[index]}, task_size,
                      [&](const ExtractedPart& part) { parts.push_back(part); });
   }
-  run_id_tasks(parts, workers, [](std::span<const ExtractedPart> subtrees) {
+  const auto run_task = [](std::span<const ExtractedPart> subtrees) {
     std::vector<IdPathCursor> cursors;
     for (const ExtractedPart& subtree : subtrees) {
       for (const IdSlot& slot : subtree.slots) cursors.push_back({subtree.node, &slot});
@@ -156,7 +159,8 @@ std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests,
       });
     }
     batch.compute_hashes();
-  });
+  };
+  run_id_tasks(parts, workers, run_task, task_size);
   return {std::make_move_iterator(roots.begin()), std::make_move_iterator(roots.end())};
 }
 

@@ -193,10 +193,10 @@ Operand update_node(const IdTrieUpdate& update, BucketUpdater& buckets, IdHashBa
 
 void run_updates(std::span<const IdTrieUpdate> updates) {
   std::vector<IdPathCursor> cursors;
-  cursors.reserve(2 * id_task_slot_count_min);
+  cursors.reserve(2 * id_task_slot_count_max);
   for (const IdTrieUpdate& update : updates) {
     // A part with more entries is a single bucket.
-    for (const IdEntry& entry : update.entries.first(std::min(update.entries.size(), id_task_slot_count_min)))
+    for (const IdEntry& entry : update.entries.first(std::min(update.entries.size(), id_task_slot_count_max)))
       cursors.push_back({update.old_root, &entry.slot});
   }
   descend_id_paths(cursors, /*prefetches_siblings=*/true);
@@ -208,15 +208,16 @@ void run_updates(std::span<const IdTrieUpdate> updates) {
 
 /// Replaces the branches above the subtrees with few entries, and leaves those subtrees to `parts`. Appends the new
 /// branches to `branches`, children first.
-void split_update(const IdTrieUpdate& update, std::vector<IdTrieUpdate>& parts, std::vector<IdBranch*>& branches) {
+void split_update(const IdTrieUpdate& update, size_t task_size, std::vector<IdTrieUpdate>& parts,
+                  std::vector<IdBranch*>& branches) {
   if (update.entries.empty()) {
     *update.new_root = update.old_root;
-  } else if (update.entries.size() <= id_task_slot_count_min || update.old_root == nullptr ||
+  } else if (update.entries.size() <= task_size || update.old_root == nullptr ||
              get_branch(*update.old_root) == nullptr) {
     parts.push_back(update);
   } else {
     const auto [branch, children] = copy_branch(*get_branch(*update.old_root), update);
-    for (const IdTrieUpdate& child : children) split_update(child, parts, branches);
+    for (const IdTrieUpdate& child : children) split_update(child, task_size, parts, branches);
     branches.push_back(branch);
   }
 }
@@ -253,13 +254,16 @@ void add_id_entries(std::span<const IdTrieUpdate> updates, WorkerPool& workers) 
   std::vector<IdTrieUpdate> parts;
   parts.reserve(updates.size());
   std::vector<IdBranch*> branches;
-  for (const IdTrieUpdate& update : updates) split_update(update, parts, branches);
-  run_id_tasks(parts, workers, run_updates);
+  size_t slot_count = 0;
+  for (const IdTrieUpdate& update : updates) slot_count += update.entries.size();
+  const size_t task_size = compute_id_task_size(slot_count);
+  for (const IdTrieUpdate& update : updates) split_update(update, task_size, parts, branches);
+  run_id_tasks(parts, workers, run_updates, task_size);
   for (IdBranch* branch : branches) hash_branch(*branch);
 }
 
 void release_id_tries(std::vector<ReplacedTrie> tries, WorkerPool& workers) {
-  constexpr size_t slot_count_min = 8 * id_task_slot_count_min;
+  constexpr size_t slot_count_min = 4 * id_task_slot_count_max;
   for (size_t index = 0; index < tries.size(); ++index) {
     if (!tries[index].root || tries[index].slot_count <= slot_count_min) continue;
     const ReplacedTrie large = std::exchange(tries[index], {});
