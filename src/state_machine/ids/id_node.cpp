@@ -147,9 +147,8 @@ void IdBucket::prefetch_entries() const {
   prefetch_bytes(get_trailing_bytes(), get_delta_offset(segment_count_) + storage.delta.size_bytes());
   prefetch_bytes(storage.get_base_entries().data(), storage.get_base_entries().size_bytes());
   const IdPage& page = storage.get_page();
-  if (!page.file || !page.file->is_page_cached(page.offset)) return;
-  const IdEntriesPtr entries = page.file->read_cached_page(page.offset, page.entry_count);
-  prefetch_bytes(entries->data(), entries->size() * sizeof(IdEntry));
+  if (const IdEntriesPtr entries = page.file ? page.file->find_cached_page(page.offset) : nullptr)
+    prefetch_bytes(entries->data(), entries->size() * sizeof(IdEntry));
 }
 
 IdNodePtr create_id_stub(const IdNode& node) {

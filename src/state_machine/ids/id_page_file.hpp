@@ -76,7 +76,9 @@ class IdPageFile {
   /// Returns false if the file has been removed, so that no new snapshot can refer to it.
   bool is_at_path() const { return file_->is_at_path(); }
 
-  bool is_page_cached(uint64_t offset) const { return get_cache(offset).find_page({number_, offset}) != nullptr; }
+  /// Returns null if the page is not cached.
+  IdEntriesPtr find_cached_page(uint64_t offset) const { return get_cache(offset).find_page({number_, offset}); }
+  bool is_page_cached(uint64_t offset) const { return find_cached_page(offset) != nullptr; }
   /// Queues the read at the disk, so that one thread can keep many in flight.
   void start_read(uint64_t offset, size_t entry_count) const {
     file_->prefetch_range(offset, compute_id_page_size(entry_count));

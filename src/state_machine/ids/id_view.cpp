@@ -156,14 +156,6 @@ void IdTrieView::finalize(Height height) {
   store_->height_ = height;
 }
 
-std::vector<PartialIdTrie> IdTrieView::extract_all_paths(
-    std::map<AccountId, std::vector<IdSlot>> slots_by_account) const {
-  std::vector<IdPathRequest> requests;
-  requests.reserve(slots_by_account.size());
-  for (auto& [account_id, slots] : slots_by_account) requests.push_back({update_trie(account_id), std::move(slots)});
-  return extract_id_paths(std::move(requests), workers_);
-}
-
 const SharedIdNode* IdTrieView::update_trie(AccountId account_id) const {
   update_tries();
   return get_hashed_root(account_id);

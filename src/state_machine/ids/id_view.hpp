@@ -95,8 +95,6 @@ class IdTrieView final : public IdView {
     return get_id_root_hash(store_->tries_.get_root(account_id));
   }
 
-  /// The same as extract_paths() for each account.
-  std::vector<PartialIdTrie> extract_all_paths(std::map<AccountId, std::vector<IdSlot>> slots_by_account) const;
   // The next two return the smallest trie that reveals `slots`, which have any order.
   PartialIdTrie extract_paths(AccountId account_id, std::span<const IdSlot> slots) const {
     return extract_id_paths(get_trie(account_id), slots, workers_);
