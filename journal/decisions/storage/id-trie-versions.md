@@ -53,7 +53,28 @@ An idle 32-core machine then ran that commit and its parent alternately, with `b
 | Before | 121,704, 129,262, 121,637 | 3,015, 1,348, 946 | 105, 100, 102 |
 | After | 185,030, 178,702, 138,464 | 770, 768, 1,188 | 82, 64, 89 |
 
-@@LATER@@
+With pages, a profile of a real producer showed about 1 µs for a key in the page cache's node-based map, and as much in searches of uncached lines. The map is now flat, and a cached page is prefetched
+with its bucket. That change was not measured by itself. With it, the harness ran 40 million wallets with read sets, the default buffer and cache, and a flush after every 5.6 million keys. The machine's load average rose from 60 to 100 meanwhile.
+
+| Keys, millions | 5.6 | 11.3 | 22.5 | 33.8 | 39.4 | 45 |
+|---|---|---|---|---|---|---|
+| Commitment and finalization, µs | 5.5 | 6.7 | 8.6 | 8.4 | 9.0 | 11.7 |
+| Their critical path, µs | 1.8 | 2.0 | 2.4 | 2.4 | 2.5 | 3.3 |
+| Prefetch, µs | 0.7 | 1.1 | 2.3 | 3.2 | 3.5 | 4.7 |
+| Execution, µs | 1.0 | 0.9 | 0.9 | 0.9 | 0.9 | 1.1 |
+| Compressions | 54 | 58 | 60 | 64 | 63 | 63 |
+| Heap before the flush, from 172 MiB at first | 788 | 1,242 | 1,948 | 2,211 | 2,337 | 2,513 |
+
+The last column's times all rose by a third with equal counts, so that is probably the load. The heap includes the cache and the sections' hashes, but no pinned snapshot.
+
+An executor's overlay with its entries behind pointers was built and dropped. The guess was that its table misses the cache. In three alternating runs, execution took 0.94 to 0.98 µs with it, and 0.85 to 0.93 without.
+
+## What stands in the way
+
+- The commit threads need about 8 µs for a key with pages, against an estimated floor of 3. In memory, a profile is flat: hashing has about a tenth.
+- Once the pages exceed the cache, each key of a large wallet reads one, and `id_page_reads_per_second` admits 150,000 of them.
+- Admission walks the trie about three times for each key on the protocol thread, without prefetching. That took about 5 µs for an admitted key on a loaded machine.
+
 ## Costs
 
 - A large bucket that has changed keeps its segments until the process ends: about 5 bytes of memory for a key instead of 3.
