@@ -1051,7 +1051,7 @@ components:
         delay_ms: {$ref: "#/components/schemas/Uint64"}
         delay_block_count: {$ref: "#/components/schemas/Uint32"}
     RecoveryRequest:
-      description: A later generation voids it.
+      description: A later generation voids it. It is due at `due_time_ms` plus the status' `recovery_time_offset_ms`.
       type: object
       required: [new_key, generation, due_time_ms, due_height]
       additionalProperties: false
@@ -1937,6 +1937,7 @@ components:
         unproven_transfers: {type: integer}
         unfinalized_transfers: {type: integer}
         finalized_transfers_total: {type: integer, description: Since the start of the process.}
+        recovery_time_offset_ms: {type: integer, description: What a holder adds to a key recovery's due time.}
         finalized_per_second: {type: integer, description: Outcomes over the last 10 seconds.}
         finality_latency_p50_ms: {type: integer, description: From block timestamp to final over the last 10 seconds.}
         finality_latency_p99_ms: {type: integer}

@@ -43,7 +43,7 @@ function createModel() {
   execute(sign(OWNER, { kind: "set_signers", policy: signerPolicy, new_key: "hot" }, "first"));
   const isAuthorized = (operation: Operation, ...keys: string[]) =>
     maySend(sign(OWNER, operation, ...keys), model.wallets.get(OWNER) ?? assert.fail());
-  return { execute, isAuthorized };
+  return { model, execute, isAuthorized };
 }
 
 test("only the threshold of signers, or the hot key with a payment, may send", () => {
@@ -79,4 +79,18 @@ test("the model completes no recovery early, after a cancellation or in another 
     ["recovery_delay_pending", "recovery_delay_pending", "applied"],
   );
   assert.deepEqual([isAuthorized(cancellation, "new"), isAuthorized(cancellation, "alice", "bob")], [true, false]);
+});
+
+test("the model counts neither a pause nor the margin toward a recovery's delay", () => {
+  const { model } = createModel();
+  const execute = (operation: Operation, timestampMs: number, pausedMs: number) =>
+    model.applyTransaction(sign(AGENT, operation), { outcome: "applied" } as OutcomeRecord, timestampMs, timestampMs, {
+      pausedMs,
+      marginMs: 100,
+    });
+  execute(request, 50, 30);
+  assert.deepEqual(
+    [execute(completion, 1649, 1030), execute(completion, 1650, 1030)],
+    ["recovery_delay_pending", "applied"],
+  );
 });

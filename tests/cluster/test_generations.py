@@ -68,6 +68,7 @@ class GenerationTest(RestoreTestCase):
     def restore_abandoned_fork(self, holder_names):
         """Returns Alice's lost wallet. The only stored blocks give its id to Bob, and then pay 3.00 to it."""
         bob = self.open_wallet("bob")
+        self.fork_opening_height = int(bob["height"])
         self.fork_payment = self.cluster.transfer(1, bob["address"], "3.00", receipt=self.get_path("payment.json"))
         self.cluster.stop()
         fork_directory = (self.get_data_directory("producer-0") / "blocks").rename(self.get_path("fork"))
@@ -87,7 +88,8 @@ class GenerationTest(RestoreTestCase):
         self.assert_error(self.recover_cluster(survey_seconds=5, expected_exit_code=1), "recipient_uncertain")
         recovery = self.cluster.run_command("cluster", "recover", allow_payments=True,
                                             accept="witnesses_missing,recipient_uncertain")
-        self.assertEqual(recovery["lock_height"], int(self.fork_payment["height"]) - 1)
+        # An empty block between the two may be the first to certify Bob's wallet.
+        self.assertIn(recovery["lock_height"], range(self.fork_opening_height, int(self.fork_payment["height"])))
         withdrawal = self.cluster.transfer(alice["wallet"], 1, "3.00", key_file=self.get_path("bob.key"),
                                            expected_exit_code=1)
         self.assertEqual(withdrawal["outcome"], "insufficient_funds")
@@ -95,10 +97,17 @@ class GenerationTest(RestoreTestCase):
 
     def test_abandoned_opening_in_a_backup_takes_no_lost_address(self):
         alice = self.restore_abandoned_fork(["producer-0"])
-        recovery = self.recover_cluster(receipt=self.get_path("payment.json"))
+        recovery = self.cluster.run_command("cluster", "recover", allow_payments=True,
+                                            accept="witnesses_missing,recipient_uncertain")
+        self.assertGreaterEqual(recovery["lock_height"], self.fork_opening_height)
         self.assertEqual(recovery["generation"]["first_retired_wallet_id"], int(alice["wallet"]))
         payment = self.cluster.transfer(1, alice["address"], "5.00", expected_exit_code=1)
         self.assertEqual(payment["outcome"], "unknown_recipient")
+        self.assert_audit_passes(self.cluster)
+
+    def test_receipt_keeps_a_payment_whose_recipient_has_no_stored_certificate(self):
+        alice = self.restore_abandoned_fork(["producer-0"])
+        self.recover_cluster(receipt=self.get_path("payment.json"))
         withdrawal = self.cluster.transfer(alice["wallet"], 1, "3.00", key_file=self.get_path("bob.key"))
         self.assertEqual(withdrawal["outcome"], "applied")
         self.assert_audit_passes(self.cluster)

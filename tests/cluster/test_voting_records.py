@@ -207,11 +207,10 @@ class VotingRecordTest(ClusterTestCase):
         cluster = self.workspace.start_cluster(validators=4, provers=1)
         alice_key, bob_key = (run_command("key", "create", self.get_path(name))["public_key"] for name in ("a", "b"))
         recovery = {"wallet": 10, "recovery_wallet": 7}
-        delay_seconds = 5
-        cluster.run_command("wallet", "recovery", "set", **recovery, recovery_delay=delay_seconds,
-                            recovery_delay_blocks=1)
+        delay_seconds, margin_seconds = 15, 10
+        cluster.run_command("wallet", "recovery", "set", **recovery, recovery_delay=delay_seconds)
         cluster.run_command("wallet", "recovery", "request", **recovery, public_key=bob_key)
-        due_time = time.monotonic() + delay_seconds
+        due_time = time.monotonic() + delay_seconds + margin_seconds
         self.save_images(cluster)
         cluster.start()
         cluster.run_command("wallet", "recovery", "cancel", wallet=10)
@@ -232,9 +231,7 @@ class VotingRecordTest(ClusterTestCase):
         cluster.start()
 
         completion = cluster.start_command("wallet", "recovery", "complete", **recovery, public_key=bob_key)
-        outcome = completion.wait_for_result()["outcome"]
-        with expect_known_failure("a rollback loses a cancellation, and its outage counts toward the recovery's delay"):
-            self.assertNotEqual(outcome, "applied")
+        self.assertEqual(completion.wait_for_result()["outcome"], "recovery_delay_pending")
         bob = cluster.run_command("wallet", "open", registrar=0, public_key=bob_key)
         with expect_known_failure("lost addresses get new owners until the rollback is declared"):
             self.assertNotEqual(bob["address"], alice["address"])

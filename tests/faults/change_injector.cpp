@@ -1,7 +1,7 @@
 #include "api/messages.hpp"
 #include "availability/messages.hpp"
 #include "faults/faults.hpp"
-#include "faults/forwarding_transport.hpp"
+#include "faults/head_extender.hpp"
 
 namespace proofledger {
 namespace {
@@ -16,12 +16,14 @@ class ChangeInjector final : public ForwardingTransport {
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
     if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
     if (block_ && has_alternative_tag<OrderingMessage, BlockOrder>(*message)) return true;
+    extender_.observe_message(*message);
     if (auto status = decode_alternative<OrderingMessage, HolderStatus>(*message); status && batch_) {
       if (!status->head) {
         block_ = nullptr;
         send(peer, Channel::bulk, encode_shared<BulkMessage>(LaneBatch{.batch = batch_->batch}));
       } else if (!std::exchange(has_ordered_, true)) {
-        block_ = create_block(*status->head, context_.runtime.scheduler.get_wall_time_ms(), std::array{batch_});
+        block_ =
+            extender_.create_child(*status->head, context_.runtime.scheduler.get_wall_time_ms(), std::array{batch_});
       }
       if (block_) {
         status->head = block_->block->get_key();
@@ -52,6 +54,7 @@ class ChangeInjector final : public ForwardingTransport {
   }
 
   FaultContext context_;
+  HeadExtender extender_{context_.chain.genesis};
   BatchPtr batch_;
   bool has_ordered_ = false;
   OrderedBlockPtr block_;

@@ -1,6 +1,6 @@
 #include "availability/messages.hpp"
 #include "faults/faults.hpp"
-#include "faults/forwarding_transport.hpp"
+#include "faults/head_extender.hpp"
 #include "faults/temporary_silence.hpp"
 
 namespace proofledger {
@@ -26,6 +26,7 @@ class OversizedBatchOrderer final : public ForwardingTransport {
     if (block_ && now >= order_time_ + serving_duration) return get_silent_send_result(channel);
     if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
     if (block_ && has_alternative_tag<OrderingMessage, BlockOrder>(*message)) return true;
+    extender_.observe_message(*message);
     if (auto status = decode_alternative<OrderingMessage, HolderStatus>(*message); status && status->head) {
       order_time_ = std::min(order_time_, now + honest_duration);
       if (!block_ && now >= order_time_) block_ = create_oversized_block(*status->head);
@@ -56,10 +57,11 @@ class OversizedBatchOrderer final : public ForwardingTransport {
     ++transactions.back().nonce;
     const BatchPtr batch =
         seal_batch(context_.chain.chain_id, key, {.producer_index = context_.self.index}, std::move(transactions));
-    return create_block(parent, context_.runtime.scheduler.get_wall_time_ms(), std::array{batch});
+    return extender_.create_child(parent, context_.runtime.scheduler.get_wall_time_ms(), std::array{batch});
   }
 
   FaultContext context_;
+  HeadExtender extender_{context_.chain.genesis};
   TimePoint order_time_ = TimePoint::max();
   OrderedBlockPtr block_;
 };

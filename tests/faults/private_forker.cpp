@@ -3,7 +3,7 @@
 
 #include "availability/messages.hpp"
 #include "faults/faults.hpp"
-#include "faults/forwarding_transport.hpp"
+#include "faults/head_extender.hpp"
 #include "faults/temporary_silence.hpp"
 
 namespace proofledger {
@@ -22,7 +22,9 @@ constexpr size_t last_fork_block_count = 3000;
 class PrivateForker final : public ForwardingTransport {
  public:
   explicit PrivateForker(const FaultContext& context)
-      : ForwardingTransport(context.runtime.transport), scheduler_(context.runtime.scheduler) {
+      : ForwardingTransport(context.runtime.transport),
+        scheduler_(context.runtime.scheduler),
+        extender_(context.chain.genesis) {
     const uint32_t holder_count = context.chain.get_member_count(NodeRole::producer);
     // A misled holder still counts its own attestation, so one more than a blocking set is misled.
     const uint32_t misled_count = holder_count + 1 - context.chain.membership.custody_policy.signer_count_min;
@@ -35,6 +37,7 @@ class PrivateForker final : public ForwardingTransport {
     if (is_silent_ && !has_ended_) return get_silent_send_result(channel);
     if (has_ended_ || channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
     if (const auto order = decode_alternative<OrderingMessage, BlockOrder>(*message)) {
+      if (!is_head_frozen_) extender_.observe_message(*message);
       set_head(order->view, order->manifest.compute_key());
       if (is_head_frozen_ || fork_tips_.contains(peer)) return true;
     } else if (auto status = decode_alternative<OrderingMessage, HolderStatus>(*message); status && status->head) {
@@ -93,7 +96,7 @@ class PrivateForker final : public ForwardingTransport {
     BlockKey& tip = fork_tips_[holder] = head_;
     ++fork_count_;
     for (size_t index = 0; index < block_count; ++index) {
-      const OrderedBlockPtr block = create_block(tip, scheduler_.get_wall_time_ms() + fork_count_, {});
+      const OrderedBlockPtr block = extender_.create_child(tip, scheduler_.get_wall_time_ms() + fork_count_, {});
       tip = block->block->get_key();
       fork_blocks_.insert(tip);
       ForwardingTransport::send(holder, Channel::ordering,
@@ -102,6 +105,7 @@ class PrivateForker final : public ForwardingTransport {
   }
 
   Scheduler& scheduler_;
+  HeadExtender extender_;
   std::vector<NodeId> misled_holders_;
   View view_ = 0;
   BlockKey head_;

@@ -16,7 +16,7 @@ class ControlFixture : public IdFixture {
 
   /// Returns an unsigned transaction of format 2 with a new nonce or, for a Reserve, a new id.
   Transaction make_transaction(AccountId sender, const Operation& operation) {
-    Transaction transaction{sender, next_nonces[sender]++, 1000, operation};
+    Transaction transaction{sender, next_nonces[sender]++, 100'000, operation};
     if (find_kind<Reserve>(operation) != nullptr)
       transaction.payment = make_attempt(sender, std::to_string(transaction.nonce));
     transaction.generation = ledger.executor->get_executed_registry().get_generation();

@@ -1,5 +1,4 @@
 #include "ledger/control_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -17,7 +16,7 @@ class KeyRecoveryTest : public ControlFixture {
     ControlFixture::SetUp();
     ASSERT_EQ(send(owner, SetRecovery{policy}), "applied");
     ASSERT_EQ(request(), "applied");
-    due_time_ms = ledger.executor->get_executed_height() + policy.delay_ms;
+    due_time_ms = ledger.executor->get_executed_height() + policy.delay_ms + margin_ms;
   }
 
   std::string request(uint32_t key_index = new_key) { return send(agent, RequestRecovery{owner, get_key(key_index)}); }
@@ -25,6 +24,13 @@ class KeyRecoveryTest : public ControlFixture {
     return send(agent, CompleteRecovery{owner, get_key(key_index)});
   }
 
+  /// Unlike that of ControlFixture, its transaction outlasts the margin.
+  void set_frozen(AccountId account_id, bool is_frozen) {
+    ASSERT_EQ(send(compliance_authority, SetFrozen{account_id, is_frozen}), "applied");
+  }
+
+  const uint64_t margin_ms = get_recovery_margin_ms(compute_lag_max_ms(chain.genesis.proof_profile));
+  /// Includes the margin.
   uint64_t due_time_ms = 0;
 };
 
@@ -51,11 +57,32 @@ TEST_F(KeyRecoveryTest, ClockJumpDoesNotShortenTheBlockCount) {
 }
 
 TEST_F(KeyRecoveryTest, HaltOrClockJumpDoesNotShortenTheDelay) {
-  advance_time(due_time_ms - policy.delay_ms + policy.delay_block_count);
-  const Outcome outcome =
-      execute_at(make_transaction(agent, CompleteRecovery{owner, get_key(new_key)}), due_time_ms + 3'600'000);
-  expect_known_failure("the time of a halt or a clock jump counts toward a recovery's delay",
-                       [&] { EXPECT_EQ(outcome, Outcome::recovery_delay_pending); });
+  ledger.paused_ms = 500;
+  advance_time(due_time_ms + ledger.paused_ms - 1);
+  EXPECT_EQ(complete(), "recovery_delay_pending");
+  EXPECT_EQ(complete(), "applied");
+}
+
+TEST_F(KeyRecoveryTest, EarlierPauseDoesNotLengthenTheDelay) {
+  ledger.paused_ms = 3;
+  ASSERT_EQ(request(), "applied");
+  advance_time(ledger.executor->get_executed_height() + policy.delay_ms + margin_ms - 1);
+  EXPECT_EQ(complete(), "recovery_delay_pending");
+  EXPECT_EQ(complete(), "applied");
+}
+
+TEST_F(KeyRecoveryTest, RequestOfRulesVersion3KeepsItsDelayAndGainsTheMargin) {
+  const auto execute_under_version_3 = [&](const Operation& operation) {
+    return ledger.append_block({make_transaction(agent, operation)}, RulesVersion::version_3)->results.results.front();
+  };
+  ASSERT_EQ(execute_under_version_3(RequestRecovery{owner, get_key(new_key)}), ExecutionResult(Outcome::applied));
+  const uint64_t earlier_due_time_ms = ledger.executor->get_executed_height() + policy.delay_ms;
+  advance_time(earlier_due_time_ms);
+  EXPECT_EQ(execute_under_version_3(CompleteRecovery{owner, get_key(new_key)}), ExecutionResult(Outcome::applied));
+  ledger.roll_back(earlier_due_time_ms - 1);
+  advance_time(earlier_due_time_ms + margin_ms - 1);
+  EXPECT_EQ(complete(), "recovery_delay_pending");
+  EXPECT_EQ(complete(), "applied");
 }
 
 TEST_F(KeyRecoveryTest, DueTimeDoesNotOverflow) {
@@ -121,7 +148,7 @@ TEST_F(KeyRecoveryTest, GenerationVoidsTheRequest) {
   EXPECT_EQ(complete(), "recovery_not_requested");
   EXPECT_EQ(execute(old_request), "wrong_generation");
   ASSERT_EQ(request(), "applied");
-  advance_time(ledger.executor->get_executed_height() + policy.delay_ms);
+  advance_time(ledger.executor->get_executed_height() + policy.delay_ms + margin_ms);
   EXPECT_EQ(complete(), "applied");
 }
 
@@ -177,7 +204,7 @@ TEST_F(KeyRecoveryTest, ProofCannotHideTheRequest) {
   ledger.finalize(ledger.executor->get_executed_height());
   AccountProof proof = decode<AccountProof>(encode(ledger.committer->prove_finalized_account(owner, 0))).value();
   ASSERT_EQ(get_error_code(verify_account_proof(proof, state_root)), "ok");
-  EXPECT_EQ(find_recovery(proof.account.controls)->request.value().due_time_ms, due_time_ms);
+  EXPECT_EQ(find_recovery(proof.account.controls)->request.value().due_time_ms, due_time_ms - margin_ms);
   const AccountSections sections = proof.account.list_all_sections();
   proof.account.controls = OptionalControls({.recovery = RecoveryState{policy}});
   EXPECT_EQ(get_error_code(verify_account_proof(proof, state_root)), "account_proof_invalid");

@@ -314,8 +314,10 @@ ExecutedBlockPtr RandomLedger::append_random_block() {
                                          ? static_cast<RulesVersion>(draw_integer(0, 2))
                                          : current_rules_version;
   ledger_.certified_account_count = draw_chance(20) ? model.get_account_count() - 1 : UINT32_MAX;
-  const BlockDescriptor descriptor =
-      make_test_block(ledger_.block_keys.back(), {}, 0, rules_version, ledger_.certified_account_count)->descriptor;
+  ledger_.paused_ms = draw_integer<uint64_t>(0, 2);
+  const BlockDescriptor descriptor = make_test_block(ledger_.block_keys.back(), {}, 0, rules_version,
+                                                     ledger_.certified_account_count, ledger_.paused_ms)
+                                         ->descriptor;
   for (Transaction& transaction : transactions) {
     transaction = draw_transaction(model);
     expected_results.push_back(model.execute(transaction, descriptor));

@@ -96,6 +96,12 @@ void ClusterChecker::check_message(const SentMessage& message) {
   observe_finality_request(message);
   observe_finality_proof(message);
   if (sender.role == NodeRole::producer) check_producer_has_caught_up(message);
+  if (message.channel == Channel::ordering) finality_.observe_order(message);
+  if (message.channel == Channel::ordering && finality_.has_unjustified_blocks() && is_honest(message.sender) &&
+      has_alternative_tag<OrderingMessage, AttestationList>(*message.bytes)) {
+    check_new_headers(message.sender);
+    finality_.check_attestations(message);
+  }
   if (sender.role == NodeRole::producer && message.channel == Channel::client) {
     check_new_headers(message.sender);
     check_receipt_copies(message);
@@ -296,6 +302,7 @@ void ClusterChecker::check_final_header(NodeId reporter, const BlockHeader& head
     if (member.get_id().role != NodeRole::producer) continue;
     if (const OrderedBlockPtr ordered = member.read_durable_block(key)) {
       ledger_.replay_block(header, ordered->block);
+      finality_.add_final_block(ordered->block->descriptor, ledger_.get_model().get_account_count());
       finality_times_.push_back(simulator_.get_time());
       return;
     }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "simulation/cluster_member.hpp"
+#include "simulation/finality_checker.hpp"
 #include "simulation/ledger_checker.hpp"
 #include "simulation/shard_checker.hpp"
 #include "simulation/vote_checker.hpp"
@@ -68,6 +69,7 @@ class ClusterChecker {
   std::deque<ClusterMember>& members_;
   const Deployment& deployment_;
   LedgerChecker ledger_;
+  FinalityChecker finality_{deployment_.chain.genesis};
   ShardChecker shards_{deployment_, members_, ledger_};
   FakeCpuBurner cpu_burner_;
   /// Both by epoch.

@@ -1,7 +1,5 @@
 #include "simulation/recovery_operator.hpp"
 
-#include "ledger/generation_rules.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -16,23 +14,6 @@ OrderedBlockPtr find_stored_block(SimulatedCluster& cluster, const BlockKey& key
   return nullptr;
 }
 
-/// Returns true if the block `key` affects an account that it or an ancestor above `generation.lock_height` can open.
-bool affects_uncertified_account(SimulatedCluster& cluster, BlockKey key, const Generation& generation) {
-  const AccountId first_account = generation.first_retired_account;
-  AccountId target = UINT32_MAX;
-  uint64_t opening_count = 0;
-  for (const Height height = key.height; key.height > generation.lock_height;) {
-    const OrderedBlockPtr ordered = find_stored_block(cluster, key);
-    if (!ordered) return false;
-    for (const Transaction& transaction : ordered->block->transactions) {
-      if (key.height == height) target = std::min(target, find_first_target(transaction, first_account));
-      if (find_kind<OpenAccount>(transaction.operation) != nullptr) ++opening_count;
-    }
-    key = ordered->get_manifest().get_parent_key();
-  }
-  return target < first_account + opening_count;
-}
-
 }  // namespace
 
 bool has_uncertain_payment(SimulatedCluster& cluster, const RecoveryDraft& draft) {
@@ -40,8 +21,9 @@ bool has_uncertain_payment(SimulatedCluster& cluster, const RecoveryDraft& draft
   const GenerationStart& start = draft.generation->start;
   return std::ranges::any_of(draft.reports, [&](const SignedReport& signed_report) {
     return std::ranges::any_of(signed_report.report.state.holder.stored_blocks.blocks, [&](const StoredBlock& block) {
-      return block.parent == start.kept_tip &&
-             affects_uncertified_account(cluster, compute_child_key(block.parent, block.link), start.generation);
+      if (block.parent != start.kept_tip) return false;
+      const OrderedBlockPtr ordered = find_stored_block(cluster, compute_child_key(block.parent, block.link));
+      return ordered && ordered->block->descriptor.certified_account_count > start.generation.first_retired_account;
     });
   });
 }
@@ -119,7 +101,6 @@ void RecoveryOperator::recover_if_halted() {
   std::vector<std::string> warnings = list_warnings(draft);
   // Leader changes leave forks on the disks. The checkers fail if the kept one replaces a final block.
   std::erase(warnings, "blocks_conflict");
-  if (has_uncertain_payment(cluster_, draft)) std::erase(warnings, "recipient_uncertain");
   if (std::ranges::count(warnings, "not_halted") != 0) return;
   PROOFLEDGER_CHECK(warnings.empty() || warnings == std::vector<std::string>{"witnesses_missing"},
                     "the recovery has the warnings {}\n{}", fmt::join(warnings, ", "), cluster_.format_status());

@@ -5,8 +5,8 @@
 
 namespace proofledger {
 
-/// Returns true if the holders' disks justify the warning `recipient_uncertain`: a child of the kept tip affects an
-/// account whose opening has no certificate. It reads the blocks, not what the reports say about their transactions.
+/// Returns true if the holders' disks justify the warning `recipient_uncertain`: a child of the kept tip certifies an
+/// account whose opening has no certificate. It reads the blocks, not what the reports say about them.
 bool has_uncertain_payment(SimulatedCluster& cluster, const RecoveryDraft& draft);
 
 /// Governance, with the shipped RecoveryClient on a host of its own. Its operations advance the clock.

@@ -110,8 +110,9 @@ Outcome ReferenceModel::apply_recovery_step(const Transaction& transaction, Acco
     return Outcome::not_recovery_account;
   if (is_cancellation) return std::exchange(request, std::nullopt) ? Outcome::applied : Outcome::recovery_not_requested;
   if (wallets_.at(transaction.sender).is_frozen) return Outcome::sender_frozen;
+  const uint64_t active_time_ms = std::max(descriptor.timestamp_ms, descriptor.paused_ms) - descriptor.paused_ms;
   if (const auto* step = std::get_if<RequestRecovery>(&operation)) {
-    request = {step->new_key, registry_.get_generation(), descriptor.timestamp_ms + policy.delay_ms,
+    request = {step->new_key, registry_.get_generation(), active_time_ms + policy.delay_ms,
                descriptor.height + policy.delay_block_count};
     return Outcome::applied;
   }
@@ -119,7 +120,9 @@ Outcome ReferenceModel::apply_recovery_step(const Transaction& transaction, Acco
       request->new_key != std::get<CompleteRecovery>(operation).new_key) {
     return Outcome::recovery_not_requested;
   }
-  if (request->due_time_ms > descriptor.timestamp_ms || request->due_height > descriptor.height)
+  // That of the proof profile `dev`.
+  const uint64_t margin_ms = descriptor.rules_version >= RulesVersion::version_4 ? 10'008 : 0;
+  if (request->due_time_ms + margin_ms > active_time_ms || request->due_height > descriptor.height)
     return Outcome::recovery_delay_pending;
   wallet.key = request->new_key;
   wallet.controls = {.recovery = RecoveryState{policy}};

@@ -10,6 +10,8 @@ export interface ControlledWallet {
 export interface BlockTime {
   timestampMs: number;
   height: number;
+  /** Absent before rules version 4. */
+  activeClock?: { pausedMs: number; marginMs: number };
 }
 
 const HOT_KEY_KINDS = [
@@ -91,8 +93,9 @@ export function applyRecoveryStep(
   operation: Extract<ControlOperation, { account_id: number }>,
   wallet: ControlledWallet | undefined,
   isSenderFrozen: boolean,
-  { timestampMs, height }: BlockTime,
+  { timestampMs, height, activeClock }: BlockTime,
 ): Outcome {
+  const activeTimeMs = timestampMs - (activeClock?.pausedMs ?? 0);
   const recovery = wallet?.controls.recovery;
   const isOwnCancellation = operation.kind === "cancel_recovery" && sender === operation.account_id;
   if (!isOwnCancellation && recovery?.policy.recovery_account !== sender) return "not_recovery_account";
@@ -105,7 +108,7 @@ export function applyRecoveryStep(
   if (isSenderFrozen) return "sender_frozen";
   const { new_key } = operation;
   if (operation.kind === "request_recovery") {
-    const due_time_ms = String(timestampMs + Number(policy.delay_ms));
+    const due_time_ms = String(activeTimeMs + Number(policy.delay_ms));
     wallet.controls.recovery = {
       policy,
       request: { new_key, generation, due_time_ms, due_height: String(height + policy.delay_block_count) },
@@ -113,7 +116,8 @@ export function applyRecoveryStep(
     return "applied";
   }
   if (request?.new_key !== new_key || request.generation !== generation) return "recovery_not_requested";
-  if (timestampMs < Number(request.due_time_ms) || height < Number(request.due_height)) return "recovery_delay_pending";
+  const dueTimeMs = Number(request.due_time_ms) + (activeClock?.marginMs ?? 0);
+  if (activeTimeMs < dueTimeMs || height < Number(request.due_height)) return "recovery_delay_pending";
   wallet.key = new_key;
   wallet.controls = { recovery: { policy } };
   return "applied";

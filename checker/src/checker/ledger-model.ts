@@ -64,8 +64,14 @@ export class LedgerModel {
   }
 
   /** Returns the expected outcome. The genesis' registrar is not modeled, so its failures are trusted. */
-  applyTransaction(transaction: Transaction, record: OutcomeRecord, timestampMs: number, height = 0): Outcome {
-    this.block = { timestampMs, height };
+  applyTransaction(
+    transaction: Transaction,
+    record: OutcomeRecord,
+    timestampMs: number,
+    height = 0,
+    activeClock?: BlockTime["activeClock"],
+  ): Outcome {
+    this.block = { timestampMs, height, activeClock };
     const sender = this.wallets.get(transaction.sender);
     if (sender) sender.usedRanges = listNonces(transaction).reduce(addNonce, sender.usedRanges);
     else if (record.outcome !== "applied") return record.outcome;

@@ -1,7 +1,12 @@
 // Compares receipts and proofs with the model of the recorders' wallets.
 import type { Account, Hex, Outcome, ReservationSummary } from "../format/api.js";
 import { findIdRoot, listOmittedNonces, listUsedNonces } from "../format/chain.js";
-import { encodeRecoveryState, encodeSignerState, isControlOperation } from "../format/controls.js";
+import {
+  computeRecoveryMarginMs,
+  encodeRecoveryState,
+  encodeSignerState,
+  isControlOperation,
+} from "../format/controls.js";
 import { subtractIntervals } from "../format/nonce-tree.js";
 import { summarizeReservations } from "../format/reservation.js";
 import { listPostings, sumBalanceChanges } from "../format/transaction.js";
@@ -80,6 +85,7 @@ export function* replayLedger(
     .filter((step) => step.height <= completeHeight)
     .sort((a, b) => a.height - b.height);
   const model = new LedgerModel(observations.getInitialRegistry());
+  const marginMs = computeRecoveryMarginMs(observations.chain.genesis);
   for (const step of steps) {
     if ("number" in step) {
       model.startGeneration(observations.listGenerations().find(({ number }) => number === step.number));
@@ -88,7 +94,9 @@ export function* replayLedger(
     yield { step, model };
     if (!("record" in step)) continue;
     const timestampMs = Number(observations.headersByHeight.get(step.height)?.timestamp_ms);
-    const expected = model.applyTransaction(step.transaction, step.record, timestampMs, step.height);
+    const pausedMs = observations.pausedMsByHeight.get(step.height);
+    const activeClock = pausedMs === undefined ? undefined : { pausedMs, marginMs };
+    const expected = model.applyTransaction(step.transaction, step.record, timestampMs, step.height, activeClock);
     compareOutcome?.(step, expected);
   }
 }

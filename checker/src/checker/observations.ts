@@ -111,6 +111,8 @@ export class Observations {
   readonly keyAnswers: KeyAnswer[] = [];
   /** The blocks that start a generation, in the order of their reading. */
   readonly generationStarts: { number: string; height: number }[] = [];
+  /** Of the blocks of rules version 4 whose data the sweep has read. */
+  readonly pausedMsByHeight = new Map<number, number>();
   readonly accounts: ObservedAccount[] = [];
   readonly registries: ObservedRegistry[] = [];
   readonly headers = new Map<Header, { hash: Hex; exchange: Exchange }>();
@@ -241,6 +243,10 @@ export class Observations {
     if (request.type === "generation_block") {
       const { started_generation: number } = body as BlockSummary;
       if (number !== undefined) this.generationStarts.push({ number, height: request.height });
+    }
+    if (request.type === "block_data") {
+      const { paused_ms } = body as BlockSummary;
+      if (paused_ms !== undefined) this.pausedMsByHeight.set(request.height, Number(paused_ms));
     }
     if (request.type === "stream") this.addStreamPage(exchange, body as OutcomePage, request.receipts);
     if (request.type === "statement") {

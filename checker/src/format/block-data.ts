@@ -19,6 +19,8 @@ export interface BlockSummary {
   /** The Merkle root of the transactions that arrived. */
   computed_data_root: Hex;
   transaction_count: number;
+  /** Absent before rules version 4. */
+  paused_ms?: Uint64;
   /** The number of the generation that the block starts. */
   started_generation?: Uint64;
 }
@@ -29,6 +31,7 @@ const VERSION_4_DESCRIPTOR_SIZE = 128;
 const HEIGHT_OFFSET = 32;
 const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
+const PAUSED_TIME_OFFSET = 120;
 const LANE_POSITION_SIZE = 52;
 /** By kind: the size of the fields before the first list. */
 const OPERATION_SIZES = [
@@ -159,6 +162,7 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     descriptor_data_root: formatHex(descriptor.subarray(DATA_ROOT_OFFSET, DATA_ROOT_OFFSET + 32)),
     computed_data_root: computeMerkleRoot(transactionHashes),
     transaction_count: transactionHashes.length,
+    paused_ms: isVersion4 ? String(descriptor.readBigUInt64LE(PAUSED_TIME_OFFSET)) : undefined,
     started_generation,
   };
 }

@@ -1,5 +1,13 @@
 // The encodings of signers and key recovery, from docs/reference/formats.md.
-import type { ControlOperation, Operation, RecoveryPolicy, RecoveryState, SignerPolicy, SignerState } from "./api.js";
+import type {
+  ControlOperation,
+  Genesis,
+  Operation,
+  RecoveryPolicy,
+  RecoveryState,
+  SignerPolicy,
+  SignerState,
+} from "./api.js";
 import { encodeList, encodeOptional, encodeUint32, encodeUint64, parseHex } from "./encoding.js";
 
 /** In the order of their encoding. */
@@ -64,4 +72,9 @@ export function encodeControlFields(operation: ControlOperation): Buffer[] {
         ...encodeRecoveryPolicy(operation.policy),
       ];
   }
+}
+
+/** Returns what rules version 4 adds to the delay of a key recovery. */
+export function computeRecoveryMarginMs({ proof_profile }: Genesis): number {
+  return 2 * (5000 + Math.floor((20 * Number(proof_profile.merged_child_cpu_us)) / 1000));
 }

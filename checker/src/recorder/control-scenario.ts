@@ -1,6 +1,7 @@
 // The life of a wallet that gets signers and a hot key, and whose recovery races a cancellation.
 import { randomBytes } from "node:crypto";
 import type { Operation } from "../format/api.js";
+import { computeRecoveryMarginMs } from "../format/controls.js";
 import { createKeyPair, type KeyPair } from "../format/transaction.js";
 import { createRange } from "../support/collections.js";
 import type { Random } from "../support/random.js";
@@ -82,7 +83,8 @@ export async function controlWallet(
     signal,
   );
   await client.fetchAccount(random.drawElement(client.holders), id);
-  await sleep(random.drawInteger(0, delayMs));
+  const marginMs = random.drawBoolean(50) && !signal.aborted ? computeRecoveryMarginMs(client.chain.genesis) : 0;
+  await sleep(marginMs + random.drawInteger(0, delayMs));
   const rivals = [signWithSigners(2, cancellation), signWith(hotKey, cancellation), signWith(hotKey, drawTransfer())];
   await payer.race([signAsAgent("complete_recovery"), ...random.drawSample(rivals, 2)], signal);
   await payer.race([signWith(newKey, drawTransfer()), signWithSigners(2, drawTransfer())], signal);

@@ -72,8 +72,16 @@ export class Sweep {
     await Promise.all(client.holders.map((holder) => this.readOutcomesAndWallets(holder)));
     await this.readEarlierAttempts();
     const heights = createRange(height).map((index) => index + 1);
+    // The model of a key recovery needs the paused_ms of these blocks.
+    const recoveryHeights = [...client.receipts.values()]
+      .filter(({ transaction }) => ["request_recovery", "complete_recovery"].includes(transaction.operation.kind))
+      .flatMap(({ proof }) => proof.finality.headers.slice(0, 1).map((header) => Number(header.height)));
     const blockHeights = [
-      ...new Set([...client.handoverHeights, ...this.random.drawSample(heights, this.settings.blockCountMax)]),
+      ...new Set([
+        ...client.handoverHeights,
+        ...recoveryHeights,
+        ...this.random.drawSample(heights, this.settings.blockCountMax),
+      ]),
     ];
     await Promise.all(
       client.holders.filter(({ name }) => !isReplica(name)).map((holder) => this.readBlocks(holder, blockHeights)),

@@ -2,7 +2,6 @@
 
 #include "admission/reservation_budget.hpp"
 #include "admission/state_refusal.hpp"
-#include "api/unmatched_payments.hpp"
 #include "base/overloaded.hpp"
 #include "ids/id_page_file.hpp"
 #include "ledger/id_slots.hpp"
@@ -54,19 +53,11 @@ bool is_key_used(std::optional<SkipReason> reason) {
   return reason == SkipReason::nonce_used || reason == SkipReason::attempt_used;
 }
 
-/// Clients trust these ids, which are the same for all wallets, as the records of an import.
-bool uses_import_record_id(const Transaction& transaction) {
-  const auto is_record = [](const auto& payment) { return payment && is_unmatched_id(payment->id); };
-  return is_record(transaction.payment) ||
-         std::ranges::any_of(get_cosignatures(transaction.operation), is_record, &Cosignature::payment);
-}
-
 std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Transaction> transactions,
                                                               const Hash& chain_id) {
   std::vector<std::optional<RefusalReason>> reasons(transactions.size());
   for (size_t index = 0; index < transactions.size(); ++index) {
-    if (assigns_unusable_key(transactions[index].operation) || uses_import_record_id(transactions[index]))
-      reasons[index] = RefusalReason::invalid_fields;
+    if (assigns_unusable_key(transactions[index].operation)) reasons[index] = RefusalReason::invalid_fields;
   }
   for (const uint32_t index : find_invalid_signatures(transactions, chain_id)) {
     reasons[index] = RefusalReason::signature_invalid;
@@ -398,6 +389,11 @@ void Admission::refuse_skipped_submissions(std::span<const SkippedSubmission> su
   const auto pause = executor.pause_execution();
   for (const SkippedSubmission& submission : submissions) {
     if (!sessions_.is_open(submission.client)) continue;
+    // The account's opening is final now, so the next blocks certify it.
+    if (submission.reason == SkipReason::account_not_certified) {
+      admit_transactions(submission.client, {{submission.transaction}, submission.reports_pending});
+      continue;
+    }
     const Candidate candidate{submission.transaction, submission.hash, submission.reports_pending};
     // The reason for the skip may have ended since, for example by a key rotation later in the same block.
     try {

@@ -170,7 +170,8 @@ std::vector<SkippedSubmission> ReceiptDelivery::answer_skipped_transactions(cons
   const auto pause = dependencies_.host.get_executor().pause_execution();
   NonceStateReader nonces(dependencies_.host.get_executor());
   for (size_t index = 0; index < block.transactions.size(); ++index) {
-    if (!std::holds_alternative<SkipReason>(executed.results.results[index])) continue;
+    const auto* reason = std::get_if<SkipReason>(&executed.results.results[index]);
+    if (reason == nullptr) continue;
     const SubmittedTransaction transaction{get_transaction_key(block.transactions[index]),
                                            block.data_tree.get_leaves()[index]};
     table_.remove_subscriptions(transaction.key, [&](const Subscription& subscription) {
@@ -181,7 +182,7 @@ std::vector<SkippedSubmission> ReceiptDelivery::answer_skipped_transactions(cons
       if (state == NonceState::finalized) lookup_.find_receipt(subscription.client, transaction);
       if (!state || state == NonceState::unused) {
         unanswered.push_back(
-            {subscription.client, block.transactions[index], transaction.hash, subscription.reports_pending});
+            {subscription.client, block.transactions[index], transaction.hash, subscription.reports_pending, *reason});
       }
       return state != NonceState::pending;
     });

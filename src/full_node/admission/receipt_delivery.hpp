@@ -14,6 +14,7 @@ struct SkippedSubmission {
   Transaction transaction;
   Hash hash;
   bool reports_pending = false;
+  SkipReason reason{};
 };
 
 /// Holds the subscriptions of accepted transactions, and ends each with a receipt or a refusal.
@@ -43,7 +44,7 @@ class ReceiptDelivery {
   void refuse_all_subscriptions();
   void refuse_subscriptions(const SubmittedTransaction& transaction, RefusalReason reason);
   bool has_subscription(const TransactionKey& key) { return !table_.find_subscriptions(key).empty(); }
-  /// Returns the submissions that the caller must refuse.
+  /// Returns the submissions that the caller must refuse or admit again.
   std::vector<SkippedSubmission> handle_final_block(const CommittedBlockPtr& committed);
 
   bool has_unsent_receipts() const { return table_.get_quota().get_total_count() + unsent_receipt_count_ > 0; }

@@ -19,6 +19,7 @@ class ReleaseTracker {
   Height get_released_height() const { return released_height_; }
   /// Returns the height that is released once enough holders have synced its finality certificate.
   Height get_releasable_height() const { return releasable_height_; }
+  Height get_own_synced_height() const { return syncs_.get_own_height(); }
   Height get_quorum_synced_height() const { return syncs_.get_quorum_height(); }
   /// Returns, by holder index, the highest proposed height that this process has granted.
   std::span<const Height> get_granted_heights() const {

@@ -10,7 +10,11 @@ namespace {
 
 constexpr FileFormat generation_format{{'P', 'L', 'G', 'E', 'N', 'E', 'R', 'A'}, 1};
 
-bool affects_accounts_from(const ExecutedBlock& executed, AccountId first_account) {
+bool affects_accounts_from(const ExecutedBlock& executed, const BlockDescriptor& parent, AccountId first_account) {
+  if (const BlockDescriptor& descriptor = executed.block->descriptor;
+      descriptor.rules_version >= RulesVersion::version_4) {
+    return descriptor.certified_account_count > std::max(first_account, parent.certified_account_count);
+  }
   const auto& transactions = executed.block->transactions;
   for (size_t index = 0; index < transactions.size(); ++index) {
     if (executed.results.results[index] == ExecutionResult(Outcome::applied) &&
@@ -113,7 +117,9 @@ std::pair<Height, bool> GenerationGuard::check_retired_accounts() const {
   for (; height < pipeline.get_executed_height(); ++height) {
     const TailBlock& block = pipeline.get_block(height + 1);
     if (!tree_.is_on_chain(block.get_key())) break;
-    if (affects_accounts_from(*block.executed, start.generation.first_retired_account)) return {height, true};
+    const BlockDescriptor* parent = dependencies_.find_descriptor(height);
+    if (parent == nullptr) break;
+    if (affects_accounts_from(*block.executed, *parent, start.generation.first_retired_account)) return {height, true};
     checked_key_ = block.get_key();
   }
   return {height, false};

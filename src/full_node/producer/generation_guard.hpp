@@ -14,7 +14,8 @@ namespace proofledger {
 /// A holder stores the highest start that governance has signed, and sends it to the others. It is *pending* until the
 /// finalized state has that generation. Meanwhile the holder attests only the start's kept blocks, their descendants
 /// that have had custody, and a chain on which the start directly follows those. spec/generation.pml models these
-/// rules. Above the start's trusted_height, it also attests no such block that affects a retired account.
+/// rules. Above the start's trusted_height, it also attests no such block that affects a retired account
+/// or, from rules version 4 on, certifies one.
 class GenerationGuard {
  public:
   struct Dependencies {
@@ -27,6 +28,8 @@ class GenerationGuard {
     std::function<Height()> find_committed_height;
     /// Returns that height, or the higher one of a block on which validators may be locked.
     std::function<Height()> find_locked_height;
+    /// See FinalityGuard.
+    std::function<const BlockDescriptor*(Height)> find_descriptor;
   };
 
   /// Reads `path`, with blocking I/O.

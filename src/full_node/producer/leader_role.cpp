@@ -210,6 +210,8 @@ bool LeaderRole::order_block() {
 bool LeaderRole::append_block(const BatchPtr& only_batch) {
   const std::optional<uint64_t> timestamp_ms = context_.clock.choose_timestamp();
   if (!timestamp_ms) return false;
+  const auto bounds = context_.finality_guard.choose_bounds(*timestamp_ms, /*may_raise_count=*/!only_batch);
+  if (!bounds) return false;
   // The whole tail is executed, so none of it is withheld.
   available_tail_height_.reset();
   last_block_time_ = context_.holder.get_time();
@@ -218,7 +220,7 @@ bool LeaderRole::append_block(const BatchPtr& only_batch) {
       context_.tree.get_tip(), *timestamp_ms,
       only_batch ? std::vector{only_batch}
                  : context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())),
-      current_rules_version, context_.pipeline.get_executor().get_finalized_account_count());
+      current_rules_version, bounds->certified_account_count, bounds->paused_ms);
   ++block_count_;
   record_trace_event("block_created", block->block->descriptor.height, block->block->transactions.size());
   context_.holder.peers.broadcast(Channel::ordering,

@@ -9,6 +9,7 @@
 #include "producer/block_clock.hpp"
 #include "producer/change_guard.hpp"
 #include "producer/epoch_end.hpp"
+#include "producer/finality_guard.hpp"
 #include "producer/generation_guard.hpp"
 #include "producer/settings.hpp"
 #include "producer/tail_limit.hpp"
@@ -26,6 +27,7 @@ struct ProducerContext {
   const CustodyTracker& custody;
   const Pipeline& pipeline;
   BlockClock& clock;
+  FinalityGuard& finality_guard;
   ChangeGuard& change_guard;
   const DelayMeter& delay_meter;
   const RecoveryFence& fence;

@@ -76,6 +76,12 @@ Sequencer::Sequencer(const Dependencies& dependencies)
                                             exchange_.publish_batch(std::move(batch));
                                           }}),
       clock_(holder_context_, tree_, replica_.get_pipeline(), custody_, list_unfinalized_blocks(replica_.get_stores())),
+      finality_guard_({.context = holder_context_,
+                       .tree = tree_,
+                       .pipeline = replica_.get_pipeline(),
+                       .releases = holder_.get_releases(),
+                       .store = *replica_.get_stores().block_store,
+                       .fetcher = fetcher_}),
       change_guard_(holder_context_, tree_, pool_, custody_, dependencies.settings.allows_copy_loss,
                     dependencies.removes_needed_copies),
       generation_guard_({.context = holder_context_,
@@ -84,10 +90,23 @@ Sequencer::Sequencer(const Dependencies& dependencies)
                          .custody = custody_,
                          .path = dependencies.consensus_directory / "generation",
                          .find_committed_height = std::bind_front(&Sequencer::find_committed_height, this),
-                         .find_locked_height = std::bind_front(&Sequencer::find_locked_height, this)}),
-      context_{holder_context_,   dependencies.settings,      tree_,  pool_,         writer_,      exchange_,
-               custody_,          replica_.get_pipeline(),    clock_, change_guard_, delay_meter_, fence_,
-               generation_guard_, dependencies.leader_timeout},
+                         .find_locked_height = std::bind_front(&Sequencer::find_locked_height, this),
+                         .find_descriptor = std::bind_front(&FinalityGuard::find_descriptor, &finality_guard_)}),
+      context_{holder_context_,
+               dependencies.settings,
+               tree_,
+               pool_,
+               writer_,
+               exchange_,
+               custody_,
+               replica_.get_pipeline(),
+               clock_,
+               finality_guard_,
+               change_guard_,
+               delay_meter_,
+               fence_,
+               generation_guard_,
+               dependencies.leader_timeout},
       announced_heads_(producer_count_max) {}
 
 void Sequencer::start_epoch(const ChainContext& previous) {
@@ -149,6 +168,13 @@ std::optional<Height> Sequencer::find_timely_height() {
   return clock_.find_acceptable_height(find_certified_height(), is_leading());
 }
 
+FinalityGuard::ChainCheck Sequencer::check_finality_bounds() {
+  return finality_guard_.check_chain(
+      {.committed = find_committed_height(),
+       .locked_or_kept = std::max(find_locked_height(), generation_guard_.get_kept_height()),
+       .certified = find_certified_height()});
+}
+
 Height Sequencer::find_inherited_tip_height() const {
   Height height = 0;
   for (const BlockKey& tip : inherited_tips_) {
@@ -193,6 +219,10 @@ void Sequencer::update_tip() {
     // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
     const std::optional<Height> height = find_timely_height();
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
+    if (const auto [accepted_height, is_next_refused] = check_finality_bounds();
+        is_next_refused && accepted_height >= find_certified_height()) {
+      tree_.select_tip(tree_.get_key(accepted_height));
+    }
     const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_certified_height(), view_->view);
     if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
     if (const auto change_height = change_guard_.find_suspended_height();
@@ -220,16 +250,20 @@ void Sequencer::update_data() {
   batch_prefetcher_.update(context_.pipeline.get_id_store(), holder_context_.peers.get_count());
   fetcher_.set_link_delays(delay_meter_.get_usual_round_trip(), delay_meter_.get_usual_queue_delay());
   const std::optional<Height> timely_height = find_timely_height();
-  fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
+  const Height bounded_height = check_finality_bounds().accepted_height;
+  fetcher_.update(context_.pipeline.get_executed_height(),
+                  std::min(timely_height.value_or(find_certified_height()), bounded_height),
                   missing_manifest_ ? missing_manifest_ : generation_guard_.find_missing_manifest());
   const Height accepted_height =
       std::min(change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height,
                generation_guard_.find_accepted_height());
-  holder_.attest_blocks(std::min(accepted_height, timely_height.value_or(0)), generation_guard_.get_durable_number());
+  holder_.attest_blocks(std::min({accepted_height, timely_height.value_or(0), bounded_height}),
+                        generation_guard_.get_durable_number());
 }
 
 std::optional<std::string_view> Sequencer::find_leader_stall(std::optional<Height> unleased_height) {
   if (monitor_ && clock_.is_leader_backdating(view_->view)) return "its blocks have timestamps in the past";
+  if (monitor_ && finality_guard_.is_leader_withholding(view_->view)) return "its blocks ignore their final ancestors";
   if (is_fork_limit_exceeded()) return "it abandons more data than it finalizes";
   return monitor_ ? monitor_->find_stall(find_leader_head(), unleased_height) : std::nullopt;
 }
@@ -258,6 +292,7 @@ void Sequencer::handle_executed(const OrderedBlock& block) {
 
 void Sequencer::handle_finalized(const OrderedBlock& block) {
   pool_.mark_finalized(block);
+  finality_guard_.handle_finalized(block.block->descriptor);
   lane_progress_.record_finalized(block.block->descriptor.height);
 }
 
@@ -431,6 +466,7 @@ void Sequencer::add_status(NodeStatus& status) const {
   status.numbers["unproven_transfers_max"] = context_.tail_size_max;
   status.numbers["admission_window_transfers"] = credits_.get_window_size();
   status.numbers["unordered_transfers"] = pool_.get_transaction_count();
+  status.numbers["recovery_time_offset_ms"] = finality_guard_.get_recovery_time_offset_ms();
   status.numbers["generation_pending"] = generation_guard_.is_pending();
   std::vector<NodeId>& faulty_producers = status.node_lists["faulty_producers"];
   for (const auto& [index, evidence] : evidence_store_.get_evidence()) {

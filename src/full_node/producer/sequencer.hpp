@@ -115,6 +115,7 @@ class Sequencer final : public SubmissionSink {
   Height find_certified_height() const;
   /// See BlockClock::find_acceptable_height().
   std::optional<Height> find_timely_height();
+  FinalityGuard::ChainCheck check_finality_bounds();
   /// Returns the height of the highest inherited block on the chain, or 0.
   Height find_inherited_tip_height() const;
 
@@ -141,6 +142,7 @@ class Sequencer final : public SubmissionSink {
   DelayMeter delay_meter_{holder_context_};
   Lane lane_;
   BlockClock clock_;
+  FinalityGuard finality_guard_;
   ChangeGuard change_guard_;
   GenerationGuard generation_guard_;
   ProducerContext context_;

@@ -18,6 +18,8 @@ std::optional<StoredBlock> describe_provable_block(const Block& block, uint32_t 
                      .link = make_block_link(descriptor),
                      .timestamp_ms = descriptor.timestamp_ms,
                      .transaction_count = descriptor.transaction_count};
+  if (descriptor.rules_version >= RulesVersion::version_4)
+    stored.certified_account_count = descriptor.certified_account_count;
   for (const Transaction& transaction : block.transactions) {
     stored.has_governance_change |=
         find_membership_change(transaction) != nullptr || find_kind<ChangeRegistry>(transaction.operation) != nullptr;

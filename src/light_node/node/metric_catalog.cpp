@@ -78,6 +78,8 @@ const std::vector<CatalogEntry> catalog{
     {"unfinalized_transfers", "Executed transactions that are not final"},
     {"unproven_transfers_max", "The backlog at which ingress refuses transactions"},
     {"admission_window_transfers", "The unproven backlog at which the heaviest senders wait"},
+    {"recovery_time_offset_ms", "What pauses and the margin add to the due time of a key recovery",
+     "recovery_time_offset_seconds", "", 1e3},
     {"dropped_blocks_total", "Unfinalized blocks that were rolled back"},
     {"index_backlog_transactions", "Final transactions that await indexing"},
     {"index_discards_total", "Corrupt outcome indexes that were discarded"},

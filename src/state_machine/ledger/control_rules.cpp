@@ -40,7 +40,7 @@ Outcome evaluate_recovery_step(const Transaction& transaction, const TransitionC
   if (completion == nullptr) return Outcome::applied;
   if (request == nullptr || request->new_key != completion->new_key) return Outcome::recovery_not_requested;
   if (request->generation != transaction.generation) return Outcome::recovery_not_requested;
-  if (context.timestamp_ms < request->due_time_ms) return Outcome::recovery_delay_pending;
+  if (context.recovery_time_ms < request->due_time_ms) return Outcome::recovery_delay_pending;
   return context.height < request->due_height ? Outcome::recovery_delay_pending : Outcome::applied;
 }
 

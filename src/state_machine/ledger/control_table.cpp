@@ -9,7 +9,7 @@ RecoveryRequest make_request(const Transaction& transaction, const RecoveryPolic
                              const BlockDescriptor& descriptor) {
   return {.new_key = find_kind<RequestRecovery>(transaction.operation)->new_key,
           .generation = transaction.generation,
-          .due_time_ms = std::min(descriptor.timestamp_ms, UINT64_MAX - policy.delay_ms) + policy.delay_ms,
+          .due_time_ms = std::min(descriptor.get_active_time_ms(), UINT64_MAX - policy.delay_ms) + policy.delay_ms,
           .due_height = descriptor.height + policy.delay_block_count};
 }
 

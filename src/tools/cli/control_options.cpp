@@ -3,12 +3,13 @@
 #include "chain/public_key_text.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/time_text.hpp"
+#include "ledger/control_rules.hpp"
 
 namespace proofledger {
 namespace {
 
-/// The longest interval between the blocks of an idle ledger. The default block count therefore never outlasts the
-/// time.
+/// The longest interval between the blocks of an idle ledger. The block count, which only rules before version 4
+/// need, therefore never outlasts the time.
 constexpr uint32_t idle_block_seconds_max = 5;
 
 std::vector<std::string> describe_signer_change(AccountId account_id, const SetSigners& change) {
@@ -25,12 +26,20 @@ std::vector<std::string> describe_signer_change(AccountId account_id, const SetS
   return lines;
 }
 
+/// Returns the earliest date of the completion. The pauses count only if the token may read the session's block.
+uint64_t estimate_due_time_ms(const WalletSession& session, const RecoveryRequest& request) {
+  const Result<BlockData> block = session.client->fetch_block(session.state.height);
+  if (!block) return request.due_time_ms;
+  const uint64_t lag_max_ms = compute_lag_max_ms(session.client->get_chain().genesis.proof_profile);
+  return request.due_time_ms + get_recovery_time_offset_ms(block->descriptor, lag_max_ms);
+}
+
 }  // namespace
 
 std::optional<RecoveryPolicy> RecoveryOptions::make_policy() const {
   if (!recovery_account) return std::nullopt;
   return RecoveryPolicy{*recovery_account, uint64_t{delay_seconds} * 1000,
-                        delay_block_count.value_or(std::max(delay_seconds / idle_block_seconds_max, 1U))};
+                        std::max(delay_seconds / idle_block_seconds_max, 1U)};
 }
 
 CLI::Option* add_recovery_options(CLI::App& command, RecoveryOptions& options) {
@@ -43,12 +52,6 @@ CLI::Option* add_recovery_options(CLI::App& command, RecoveryOptions& options) {
           ->transform(make_decimal_range(1, control_duration_ms_max / 1000))
           ->needs(account)
           ->type_name("SECONDS");
-  command
-      .add_option("--recovery-delay-blocks", options.delay_block_count,
-                  "Blocks that must pass too (default: one for each 5 seconds)")
-      ->transform(make_decimal_range(1, UINT32_MAX))
-      ->needs(account)
-      ->type_name("N");
   return account->needs(delay);
 }
 
@@ -69,7 +72,7 @@ Status add_recovery_members(const WalletSession& session, boost::json::object& s
   return session.client->prove_registry().map([&](const RegistryAnswer& answer) {
     if (request->generation < answer.proof.registry.get_generation()) return;
     summary["recovery_request"] = {{"public_key", format_public_key(request->new_key)},
-                                   {"due_time", format_utc_time(request->due_time_ms)},
+                                   {"due_time", format_utc_time(estimate_due_time_ms(session, *request))},
                                    {"due_height", request->due_height}};
   });
 }

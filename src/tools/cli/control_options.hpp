@@ -9,13 +9,12 @@ namespace proofledger {
 struct RecoveryOptions {
   std::optional<AccountId> recovery_account;
   uint32_t delay_seconds = 0;
-  std::optional<uint32_t> delay_block_count;
 
   /// Returns nothing without --recovery-wallet.
   std::optional<RecoveryPolicy> make_policy() const;
 };
 
-/// Adds --recovery-wallet, which it returns, --recovery-delay and --recovery-delay-blocks.
+/// Adds --recovery-wallet, which it returns, and --recovery-delay.
 CLI::Option* add_recovery_options(CLI::App& command, RecoveryOptions& options);
 
 /// Parses the value of `option_name`, which must be a key that a wallet can have.

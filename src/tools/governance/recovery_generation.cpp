@@ -53,7 +53,10 @@ ReportedBlocks merge_stored_blocks(const ReportedRecovery& reported, uint32_t fi
       block.transaction_count = std::max(block.transaction_count, transaction_count);
       block.added_account_count = std::max(block.added_account_count, added_count);
       const bool omits_retired_accounts = list.account_count > first_retired_account && transaction_count != 0;
-      block.first_target = std::min(block.first_target, omits_retired_accounts ? 0 : first_new_target);
+      // A count that a holder has stored without its certificate may be that of an abandoned fork, whatever the block's
+      // transactions are: a later block would rely on it.
+      if (certified_count ? *certified_count > first_retired_account : omits_retired_accounts) block.first_target = 0;
+      if (!certified_count) block.first_target = std::min(block.first_target, first_new_target);
       block.has_governance_change |= has_governance_change;
       block.holders.insert(report.node);
     }

@@ -23,7 +23,7 @@ PERIOD = select_signer_test("LimitRestartsExactlyAtThePeriodBoundary")
 MUTATIONS = [
     disable_condition("recovery-sender", RULES, "!is_by_recovery_account && !is_cancellation_by_owner",
                       select_recovery_test("OnlyTheRecoveryAccountRequestsAndCompletes")),
-    disable_condition("recovery-time", RULES, "context.timestamp_ms < request->due_time_ms",
+    disable_condition("recovery-time", RULES, "context.recovery_time_ms < request->due_time_ms",
                       select_recovery_test("KeyChangesAtTheDueTimeAndOnlyOnce")),
     Mutation("recovery-height", RULES, "context.height < request->due_height", "false",
              select_recovery_test("ClockJumpDoesNotShortenTheBlockCount")),

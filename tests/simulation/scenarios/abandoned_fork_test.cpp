@@ -23,7 +23,8 @@ class AbandonedForkTest : public LoadedClusterTest {
     const View view = cluster.get_view();
     ++fork_count;
     for (size_t index = 0; index < fork_block_count; ++index) {
-      const OrderedBlockPtr block = create_block(tip, header.timestamp_ms + fork_count, {});
+      const OrderedBlockPtr block = create_block(tip, header.timestamp_ms + fork_count, {}, current_rules_version,
+                                                 cluster.get_checker().get_ledger().get_model().get_account_count());
       tip = block->block->get_key();
       const Bytes order = encode<OrderingMessage>(BlockOrder{view, block->get_manifest()});
       ASSERT_TRUE(holder.host.get_node<Node>().on_message(cluster.get_leader().get_id(), Channel::ordering, order));

@@ -72,17 +72,22 @@ class GenerationScenarioTest : public LoadedClusterTest {
     EXPECT_GT(waiting_transfer->height, header.height);
   }
 
-  /// Orders uncertified blocks that open an account and then pay it. Returns the payment.
+  uint32_t count_final_accounts() const { return cluster.get_checker().get_ledger().get_model().get_account_count(); }
+
+  /// Finalizes the opening of an account, and orders an uncertified block that pays it. Returns the payment.
   const Submission& store_payment_to_new_account() {
-    const auto account_id = static_cast<AccountId>(cluster.get_checker().get_ledger().get_model().get_account_count());
-    cluster.get_workload().submit_opening(0);
-    cluster.run_for(300ms);
+    const AccountId account_id = count_final_accounts();
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    const Submission& opening = cluster.get_workload().submit_opening(0);
+    cluster.wait_until("the opening has a receipt", [&] { return opening.record.has_value(); });
+    crash_provers();
+    cluster.run_for(100ms);
     const Submission& payment = cluster.get_workload().submit_transfer(1, account_id, 1);
     cluster.run_for(300ms);
     return payment;
   }
 
-  /// Restores all holders with those blocks.
+  /// Restores all holders with those blocks, and without the certificate of the opening.
   const Submission& restore_payment_to_new_account() {
     const Submission& payment = store_payment_to_new_account();
     for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
@@ -169,8 +174,10 @@ TEST_F(GenerationScenarioTest, CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks)
   ASSERT_GT(liar.get_number("available_height"), parent.height);
   ASSERT_GT(liar.get_number("proven_height"), parent.height);
   // The liar keeps running. One restored holder has a later block, which conflicts with those that have custody.
+  const uint64_t time_ms = liar.host.get_runtime().scheduler.get_wall_time_ms();
   const OrderedBlockPtr kept_block =
-      create_block({parent.height, parent.ordering_id}, liar.host.get_runtime().scheduler.get_wall_time_ms(), {});
+      create_block({parent.height, parent.ordering_id}, time_ms, {}, current_rules_version, count_final_accounts(),
+                   time_ms - parent.timestamp_ms);
   for (ClusterMember& member : cluster.get_members()) {
     const auto [role, index] = member.get_id();
     if (&member != &liar) member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
@@ -200,6 +207,20 @@ TEST_F(GenerationScenarioTest, CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks)
   EXPECT_TRUE(has_proposed_old_custody);
 }
 
+TEST_F(GenerationScenarioTest, BlocksAfterAnUncertifiedOpeningAreKeptWithoutAWarning) {
+  cluster.get_workload().submit_opening(0);
+  cluster.run_for(300ms);
+  const Submission& payment = cluster.get_workload().submit_transfer(1, count_final_accounts(), 1);
+  const Submission& unrelated = store_transfer();
+  for (uint32_t index = 0; index < holder_count; ++index) backups[index] = get_holder(index).back_up_disk();
+  restore_cluster();
+  const RecoveryDraft draft = create_draft();
+  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+  ASSERT_TRUE(governance.apply_draft(draft));
+  EXPECT_EQ(wait_for_outcome(payment), Outcome::unknown_recipient);
+  EXPECT_LE(unrelated.height, draft.get_kept_height());
+}
+
 TEST_F(GenerationScenarioTest, CustodyDoesNotKeepAPaymentToARetiredAccount) {
   const Submission& payment = store_payment_to_new_account();
   // The holders keep running, because restored ones would have no custody of the payment's block.
@@ -209,9 +230,15 @@ TEST_F(GenerationScenarioTest, CustodyDoesNotKeepAPaymentToARetiredAccount) {
   for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
   waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
   expect_finality_halt(2s);
-  const RecoveryDraft draft =
-      governance.create_draft({.accepted_warnings = {"witnesses_missing", "recipient_uncertain"}});
-  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing", "recipient_uncertain"));
+  RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
+  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+  // Reports without the certificate of the opening give this start.
+  GenerationStart& start = draft.generation.value().start;
+  start.kept_tip = {start.generation.lock_height,
+                    cluster.get_checker().get_ledger().get_header(start.generation.lock_height).ordering_id};
+  start.trusted_height = start.kept_tip.height;
+  --start.generation.first_retired_account;
+  governance.sign_again(draft);
   for (uint32_t index = 0; index < holder_count; ++index)
     ASSERT_GT(get_holder(index).get_number("available_height"), draft.get_kept_height());
   ASSERT_TRUE(governance.apply_draft(draft));

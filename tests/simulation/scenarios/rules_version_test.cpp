@@ -17,7 +17,7 @@ bool finalizes_block(RulesVersion version, uint32_t holder_count,
   const BlockHeader& genesis = chain.genesis_header;
   const OrderedBlockPtr block = create_block(
       {0, genesis.ordering_id}, cluster.get_member(make_producer_id(0)).host.get_runtime().scheduler.get_wall_time_ms(),
-      {}, version);
+      {}, version, chain.genesis.account_count);
   for (ClusterMember& member : cluster.get_members()) member.host.settings.wall_clock_offset = clock_offset;
   for (uint32_t index = 0; index < holder_count; ++index) {
     ClusterMember& holder = cluster.get_member(make_producer_id(index));
@@ -64,9 +64,11 @@ TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinal) {
   EXPECT_TRUE(finalizes_block(RulesVersion::version_1, 3));
 }
 
-TEST(RulesVersionTest, BlockOfVersion2BecomesFinalOnlyAsAStoredTail) {
-  EXPECT_FALSE(finalizes_block(RulesVersion::version_2, 1));
-  EXPECT_TRUE(finalizes_block(RulesVersion::version_2, 3));
+TEST(RulesVersionTest, BlockOfVersion2Or3BecomesFinalOnlyAsAStoredTail) {
+  for (const RulesVersion version : {RulesVersion::version_2, RulesVersion::version_3}) {
+    EXPECT_FALSE(finalizes_block(version, 1));
+    EXPECT_TRUE(finalizes_block(version, 3));
+  }
 }
 
 TEST(RulesVersionTest, StoredTailWithAnUncheckedTimestampIsDropped) {
@@ -74,7 +76,9 @@ TEST(RulesVersionTest, StoredTailWithAnUncheckedTimestampIsDropped) {
     EXPECT_FALSE(finalizes_block(version, 4, nullptr, 24h));
     EXPECT_FALSE(finalizes_block(version, 4, nullptr, -24h));
   }
-  EXPECT_TRUE(finalizes_block(current_rules_version, 4, nullptr, 24h));
+  for (const RulesVersion version : {RulesVersion::version_3, RulesVersion::version_4}) {
+    EXPECT_TRUE(finalizes_block(version, 4, nullptr, 24h));
+  }
 }
 
 }  // namespace

@@ -56,7 +56,8 @@ void send_private_fork(SimulatedCluster& cluster, const ClusterMember& holder) {
   const BlockHeader& header = cluster.get_checker().get_ledger().get_header(cluster.get_finalized_height());
   BlockKey tip{header.height, header.ordering_id};
   for (size_t index = 0; index < fork_block_count; ++index) {
-    const OrderedBlockPtr block = create_block(tip, header.timestamp_ms, {});
+    const OrderedBlockPtr block = create_block(tip, header.timestamp_ms, {}, current_rules_version,
+                                               cluster.get_checker().get_ledger().get_model().get_account_count());
     tip = block->block->get_key();
     runtime.transport.send(holder.get_id(), Channel::ordering,
                            encode_shared<OrderingMessage>(BlockOrder{cluster.get_view(), block->get_manifest()}));

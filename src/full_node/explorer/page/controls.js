@@ -1,6 +1,6 @@
 // The fields that describe signers and key recovery, for an account and for a transaction.
 
-import { fetchPaymentData } from "./api.js";
+import { fetchJson, fetchPaymentData } from "./api.js";
 import { createCode, createElement } from "./dom.js";
 import { createAccountLink } from "./entries.js";
 import { formatCount, formatExactDuration, formatPublicKey, formatTime } from "./format.js";
@@ -50,6 +50,7 @@ async function isCurrent(request) {
  */
 export async function describeAccountControls({ key, controls: { signers, recovery } = {} }, formatMoney) {
   const request = recovery?.request && (await isCurrent(recovery.request)) ? recovery.request : undefined;
+  const offsetMs = request ? ((await fetchJson("v1/status")).recovery_time_offset_ms ?? 0) : 0;
   const hasSpent = signers !== undefined && signers.spent_amount !== "0";
   return {
     ...(signers
@@ -64,7 +65,7 @@ export async function describeAccountControls({ key, controls: { signers, recove
       createElement(
         "span",
         "warning",
-        `The key can be replaced from ${formatTime(Number(request.due_time_ms))} and height ${formatCount(BigInt(request.due_height))} on, unless the owner cancels`,
+        `The key can be replaced from ${formatTime(Number(request.due_time_ms) + offsetMs)} and height ${formatCount(BigInt(request.due_height))} on, unless the owner cancels`,
       ),
     "Requested key": request && createKeyCode(request.new_key),
   };

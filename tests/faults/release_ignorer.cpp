@@ -1,0 +1,35 @@
+#include "availability/messages.hpp"
+#include "faults/faults.hpp"
+#include "faults/forwarding_transport.hpp"
+
+namespace proofledger {
+namespace {
+
+/// Hides the other holders' grants from the producer once it has ordered a block.
+class ReleaseIgnorer final : public ForwardingTransport {
+ public:
+  using ForwardingTransport::ForwardingTransport;
+
+  bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    has_ordered_ |= channel == Channel::ordering && has_alternative_tag<OrderingMessage, BlockOrder>(*message);
+    return ForwardingTransport::send(peer, channel, std::move(message));
+  }
+
+  Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
+    if (has_ordered_ && channel == Channel::ordering && has_alternative_tag<OrderingMessage, ReleaseGrant>(message)) {
+      return {};
+    }
+    return ForwardingTransport::on_message(peer, channel, message);
+  }
+
+ private:
+  bool has_ordered_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> create_release_ignorer(const FaultContext& context) {
+  return std::make_unique<ReleaseIgnorer>(context.runtime.transport);
+}
+
+}  // namespace proofledger
