@@ -22,7 +22,7 @@ check_configuration() {
   local name=$1 expected_result=$2 result=error model_file=consensus.pml
   shift 2
   if [[ $name == handover_* || $name == record_* || $name == endorsement_* || $name == acknowledgement_* ||
-    $name == generation_* || $name == adoption_* || $name == suspension_* ]]; then
+    $name == generation_* || $name == adoption_* || $name == suspension_* || $name == reservation_* ]]; then
     model_file=${name%%_*}.pml
   fi
   if [[ $name == halt_* ]]; then model_file=halt_recovery.pml; fi

@@ -160,9 +160,33 @@ TEST_F(LostBlockTest, LostCaptureCanBeRepeatedAfterALongOutage) {
   const CaptureReservation capture{make_reservation(1, make_attempt(1, "payout").id, reserve), 100};
   ASSERT_EQ(send(2, capture), "applied");
   restore_backup();
-  const Outcome outcome = execute_at(make_transaction(2, capture), backup_height + 1000);
-  expect_known_failure("a reservation expires during a restore that has lost its capture",
-                       [&] { EXPECT_EQ(outcome, Outcome::applied); });
+  advance_time(backup_height + 1000);
+  Transaction expiry = make_expiry_transaction(capture.reservation);
+  expiry.generation = 7;
+  expiry.expiry_height = UINT64_MAX;
+  expiry = sign_again(expiry);
+  EXPECT_EQ(execute(expiry), "payments_suspended");
+  const Height suspended_height = ledger.executor->get_executed_height();
+  EXPECT_EQ(replay_transaction(make_transaction(2, capture)), "ok");
+  EXPECT_EQ(send(2, capture), "applied");
+
+  ledger.roll_back(suspended_height);
+  resume_payments();
+  EXPECT_EQ(send(2, capture), "reservation_expired");
+  EXPECT_EQ(execute(expiry), "applied");
+}
+
+TEST_F(LostBlockTest, ResolverCannotCaptureWhatALostBlockReleased) {
+  const Reserve reserve{2, 2, 100, 20, {}, test_currency};
+  ASSERT_EQ(execute_key("payout", 0, reserve), "applied");
+  create_backup();
+  const Reservation reservation = make_reservation(1, make_attempt(1, "payout").id, reserve);
+  ASSERT_EQ(send(2, VoidReservation{reservation}), "applied");
+  restore_backup();
+  advance_time(backup_height + 1000);
+  const std::string result = send(2, CaptureReservation{reservation, 100});
+  expect_known_failure("until payments resume, a resolver can capture a reservation whose void or expiry was lost",
+                       [&] { EXPECT_NE(result, "applied"); });
 }
 
 TEST_F(LostBlockTest, LostFreezeHoldsUntilItIsRepeated) {

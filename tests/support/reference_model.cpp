@@ -292,8 +292,9 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
       find_first_target(transaction, descriptor.certified_account_count) < get_account_count()) {
     return SkipReason::account_not_certified;
   }
-  constexpr std::array suspended_kinds{"transfer",         "atomic_transfer",  "issue", "redeem", "reserve",
-                                       "request_recovery", "complete_recovery"};
+  constexpr std::array suspended_kinds{
+      "transfer",          "atomic_transfer",   "issue", "redeem", "reserve", "request_recovery",
+      "complete_recovery", "expire_reservation"};
   if (registry_.has_role(payment_suspension) &&
       std::ranges::count(suspended_kinds, std::string_view(operation_kind_names.at(transaction.operation.index()))) !=
           0) {

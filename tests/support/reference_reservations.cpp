@@ -115,7 +115,8 @@ Outcome ReferenceModel::apply_resolution(const Transaction& transaction, const B
   if (is_used(2)) return Outcome::reservation_expired;
   if (find_open_reservation(terms) == nullptr) return Outcome::unknown_reservation;
   const OpenReservation entry = *find_open_reservation(terms);
-  if (offset == 0 && descriptor.timestamp_ms > entry.expiry_time_ms) return Outcome::reservation_expired;
+  if (offset == 0 && descriptor.timestamp_ms > entry.expiry_time_ms && !registry_.has_role(payment_suspension))
+    return Outcome::reservation_expired;
   Wallet& payer = wallets_.at(terms.payer);
   std::erase(payer.reservations, entry);
   const Outcome outcome = offset == 0 ? apply_postings(transaction, descriptor) : Outcome::applied;

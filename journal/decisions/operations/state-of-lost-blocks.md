@@ -28,4 +28,4 @@ Clients were locked out with a second token registry, until a [suspension of pay
 
 ## What remains
 
-A reservation that expires during the restore refunds its payer. A rules version could stop the reservations' clock during an outage: a lost void would then need repeating, like a lost freeze. That is untried, so this bug is open, not unfixable.
+A reservation that expired during the restore refunded its payer, until [rules version 4](../../bugs/backup/lost-capture-expires.md).

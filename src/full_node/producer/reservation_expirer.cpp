@@ -22,6 +22,7 @@ void ReservationExpirer::submit_expiries() {
   if (!sequencer_.is_leading() || !is_ready_()) return submitted_keys_.clear();
   const ProducerContext& context = sequencer_.get_context();
   const Executor& executor = context.pipeline.get_executor();
+  if (executor.get_executed_registry().are_payments_suspended()) return submitted_keys_.clear();
   const TimePoint now = context.holder.get_time();
   if (submitted_keys_.empty() || (now >= retry_time_ && executor.get_executed_height() > retry_height_)) {
     submitted_keys_.clear();

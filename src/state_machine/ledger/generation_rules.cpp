@@ -56,7 +56,7 @@ void revert_generation_start(Registry& registry, bool were_payments_suspended) {
 bool awaits_resumed_payments(const Operation& operation) {
   return visit_operation(
       operation, [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return true; },
-      []<ReservationKind Kind>(const Kind&) { return std::is_same_v<Kind, Reserve>; },
+      []<ReservationKind Kind>(const Kind&) { return OneOf<Kind, Reserve, ExpireReservation>; },
       []<ControlKind Kind>(const Kind&) { return OneOf<Kind, RequestRecovery, CompleteRecovery>; },
       [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
                      StartGeneration> auto&) { return false; },

@@ -30,7 +30,7 @@ void apply_generation_start(Registry& registry, const GenerationStart& start, co
 void revert_generation_start(Registry& registry, bool were_payments_suspended);
 
 /// Returns true if `operation` is skipped while payments are suspended. Everything that withdraws authority executes,
-/// and so do captures, whose reservations expire.
+/// and so do captures and voids, which resolvers repeat before anything expires.
 bool awaits_resumed_payments(const Operation& operation);
 
 /// Returns the lowest id from `first_account` on, other than the sender's, that `transaction` affects if it applies, or

@@ -72,7 +72,8 @@ Outcome evaluate_resolution(const Transaction& transaction, const TransitionCont
   if (const auto outcome = find_earlier_resolution(reservation, state)) return *outcome;
   const std::optional<uint64_t> expiry_time_ms = find_expiry_time(reservation, state);
   if (!expiry_time_ms) return Outcome::unknown_reservation;
-  const bool is_late = resolution == Resolution::captured && *expiry_time_ms < context.timestamp_ms;
+  const bool is_late = resolution == Resolution::captured && *expiry_time_ms < context.timestamp_ms &&
+                       !state.registry.are_payments_suspended();
   return is_late ? Outcome::reservation_expired : Outcome::applied;
 }
 
