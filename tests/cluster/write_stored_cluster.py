@@ -28,12 +28,12 @@ def make_anonymous(entry):
     return entry
 
 
-def write_archive(archive_path, extend_chain=lambda cluster: None):
+def write_archive(archive_path, extend_chain=lambda cluster: None, base_port=BASE_PORT, **options):
     """Calls `extend_chain` once all holders have a snapshot. Those that take no later one replay its blocks."""
     workspace = Workspace()
-    workspace.port_locks.acquire(BASE_PORT)
-    cluster = workspace.start_cluster(producers=3, archives=1, provers=1, validators=4, wallets=16, base_port=BASE_PORT,
-                                      set="producer.snapshot_interval_transactions=100")
+    workspace.port_locks.acquire(base_port)
+    cluster = workspace.start_cluster(producers=3, archives=1, provers=1, validators=4, wallets=16, base_port=base_port,
+                                      set="producer.snapshot_interval_transactions=100", **options)
     height = cluster.transfer(**PAYMENT, receipt=cluster.directory / "receipt.json")["height"]
     cluster.run_command("bench", rate=50, seconds=2, seed=1)
     holders = [node["name"] for node in cluster.list_nodes() if node["role"] in ("producer", "archive")]
