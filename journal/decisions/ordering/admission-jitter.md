@@ -71,6 +71,9 @@ The refusals were the early ones, of transactions that would *probably* time out
 
 | Variant | Seeds that refuse | Cost in `OverloadTest` |
 |---|---|---|
-| Credits for the deficit against the earlier rate, which do not expire during a stall | 4 of 9 | With the next: a light p99 of up to 1.56 s with saturated threads, and 12% less goodput with saturated uplinks |
+| Credits for the deficit against the earlier rate, which do not expire during a stall | 4 of 9 | With the next two: a light p99 of up to 1.56 s with saturated threads, and up to 12% less goodput with saturated uplinks |
 | A paced lane may also always have 96 unproven transactions | Not measured alone | |
-| No early refusal until a transaction has timed out | 1 of 12 | 10% more resends with saturated threads |
+| No early refusal until a transaction has timed out | 1 of 12 | About 10% more resends with saturated threads |
+| The same, but only while the queue moves, which `SenderFairnessTest` requires; on a later commit | 4 of 9 | Not measured |
+
+None was adopted. The third is the most promising, but changes when a heavy sender is first refused, from 150 to 300 ms.

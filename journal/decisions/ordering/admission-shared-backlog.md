@@ -37,6 +37,10 @@ Simulated: 12 s at twice a capacity of 4,000 a second, with 24,000 light transfe
 
 The last column also had three [experiments against stalls](admission-jitter.md#later-refusals). Goodput stayed at 99% or more of the rate that two-thirds of the hosts have.
 
+After a power loss of 8 s with a capacity of 1.75 times the peak, the first window and the longer timeouts together lowered the longest tail from 20,868 to 10,915 transfers. Without them, the first four seconds drained at 1.26 and 0.7 times the peak; with them, every two seconds reach 1.5.
+
+Real processes ran once, without a baseline: four producers on three shared cores, 20,000 random keys a second for 12 s, with evicted pages. It refused 10,567 heavy transfers and no light one, at a light p99 of 901 ms, without a view change. The audit passed.
+
 ## Cost
 
 The capacity is that of the two-thirds quantile instead of the leader's: 3,960 instead of 5,233 a second in the last row, where the difference had been a growing lag of six hosts.
@@ -45,5 +49,7 @@ The capacity is that of the two-thirds quantile instead of the leader's: 3,960 i
 ## What remains
 
 - The remaining refusals are `overloaded`, and probably arise because lanes have equal shares: the neighbour of a lagging producer gets the light senders of both.
+- A full lane still refuses regardless of the sender's rank, apart from its last 256 transactions.
+- The queue of a backlog stays at about 2 s while it drains, probably because a new process takes its first, queued delay for the base delay.
 - A producer whose *execution* lags still throttles only its own lane.
 - Light senders wait up to 1.6 s in the first two seconds, and their p99 is 1.0 to 1.3 s against a target of 1.

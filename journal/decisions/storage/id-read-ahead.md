@@ -29,6 +29,7 @@ therefore only compared the default with a constant.
 
 ## What remains
 
+- The gain is calculated. It was not measured on a disk.
 - Retries of paid keys read pages without using credits. Only the verification queue bounds them, so many can slow one producer's blocks.
 - A page can be read twice if the commit lags execution by more than the cache holds, as in a replay.
 - The protocol thread can still read a page that has left the cache between verification and the state check.

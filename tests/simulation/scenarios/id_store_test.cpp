@@ -275,17 +275,22 @@ TEST_F(PagedIdsTest, AdmissionFollowsTheMeasuredRateOfPageReads) {
   for (const Submission* payment : light_payments) EXPECT_LE(payment->latency / 1ms, 1000);
 }
 
-TEST_F(PagedIdsTest, LaggingFollowersDoNotBlameTheLeaderForALane) {
+class LaggingFollowersTest : public LoadedClusterTest {
+ protected:
+  LaggingFollowersTest() : LoadedClusterTest({.keyed_account_count = 4}) {}
+};
+
+TEST_F(LaggingFollowersTest, DoNotBlameTheLeaderForALane) {
   const View view = cluster.get_view();
   HostList followers;
   for (const uint32_t offset : {1U, 2U, 3U}) followers.push_back(&get_follower(cluster, offset).host);
   for (SimulatedHost* host : cluster.get_simulator().get_hosts()) {
     if (host->get_id().role == NodeRole::client) cluster.get_network().partition(followers, {host});
   }
-  // Two followers execute at half the rate of the blocks, so they are about 2 s behind when the idle lanes get batches.
+  // Two followers execute slower than the blocks arrive, so they are far behind when the idle lanes get batches.
   for (SimulatedHost* host : std::span(followers).first(2)) {
     host->settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
-      return queue_name == "id-prefetch" ? Duration(100ms) : duration;
+      return queue_name == "id-prefetch" ? Duration(400ms) : duration;
     };
   }
   cluster.run_for(3s);
