@@ -6,4 +6,5 @@
 - **Fix.** Versions share a bucket's base and keep the hashes of its segments, paths are prefetched together, and a block has one version. [The decision](../../decisions/storage/id-trie-versions.md) has the figures and the costs. No root, format or message changes.
 - **Tests.** `IdMemoryTest.CommitOfARandomKeyDoesNotCopyItsBucket` was an expected failure. `IdTrieMemoryTest.WalletWithOneKeyTakesOneSmallAllocation` bounds a small wallet.
   `IdFlushTest.BucketsMatchTheirEntriesAfterBlocksOfAnySize` and `IdViewTest.MatchesModelAcrossRollbacks` compare with a naive model.
+- **Rerun.** The tester's script still fails on four shared cores, where four producers are short of CPU time: random keys reach 0.36 of the rate of treasury keys, against its limit of 0.6 and 0.20 to 0.31 before, on ten cores. Their commit threads take 5.3 times the CPU time, against 7.6 to 9.2.
 - **Wrong guess.** The first view hashed all pending blocks as one version, which made a producer permanently slower after one rewind. `IdViewTest.FinalizingABlockKeepsTheTriesOfLaterOnes` covers that.
