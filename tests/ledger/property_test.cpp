@@ -65,7 +65,8 @@ ReachedResults execute_random_ledgers(bool draws_controls) {
   std::set<SkipReason> skip_reasons;
   for (uint32_t seed = 0; seed < 400; ++seed) {
     RandomLedger random(seed, 3 + seed % 8, draws_controls);
-    for (int block_index = 0; block_index < 30; ++block_index) {
+    for (int block_index = 0; block_index < 33; ++block_index) {
+      if (block_index == 30) random.suspend_payments();
       const ExecutedBlockPtr executed = random.append_random_block();
       for (size_t index = 0; const ExecutionResult& result : executed->results.results) {
         const std::string_view kind = operation_kind_names.at(executed->block->transactions[index++].operation.index());

@@ -4,6 +4,7 @@
 
 #include "ledger/cosigner_message.hpp"
 #include "ledger/effects.hpp"
+#include "ledger/generation_rules.hpp"
 
 namespace proofledger {
 namespace {
@@ -335,6 +336,20 @@ ExecutedBlockPtr RandomLedger::append_random_block() {
   models_.push_back(std::move(model));
   blocks_.push_back(executed->block);
   return executed;
+}
+
+void RandomLedger::suspend_payments() {
+  StartGeneration operation{.start = {.generation = {.number = get_executed_height() + 1}, .suspends_payments = true}};
+  const Hash claim = hash_governance_claim(get_chain().chain_id, operation.start);
+  for (uint32_t index = 0; index < get_chain().membership.governance_threshold; ++index) {
+    operation.signatures.push_back({index, make_test_governance_key(index).sign(claim.bytes)});
+  }
+  const ExecutedBlockPtr executed =
+      ledger_.append_block({make_generation_transaction(operation, get_chain().chain_id, keys_.front())});
+  ReferenceModel model = models_.back();
+  model.start_generation(operation.start, executed->block->descriptor);
+  models_.push_back(std::move(model));
+  blocks_.push_back(executed->block);
 }
 
 void RandomLedger::roll_back(Height height) {

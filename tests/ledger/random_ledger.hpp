@@ -27,6 +27,8 @@ class RandomLedger {
 
   /// Executes a random block. Fails the property if a result differs from the model's.
   ExecutedBlockPtr append_random_block();
+  /// Executes a block that starts a generation with a suspension of payments.
+  void suspend_payments();
   void roll_back(Height height);
 
   const ChainContext& get_chain() const { return chain_.get_context(); }

@@ -328,7 +328,8 @@ ExecutionResult ReferenceModel::execute(const Transaction& transaction, const Bl
       (!transaction.payment && descriptor.rules_version != RulesVersion::version_1 && account.used_nonces.size() > 32);
   if (!has_tree && account.used_nonces.size() > 1024) return SkipReason::nonce_ranges_full;
   if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
-    if (!is_authorized(*change)) return SkipReason::not_authorized;
+    // is_authorized() checks a signature for generation 0, which is void during a suspension.
+    if (!is_authorized(*change) || registry_.has_role(payment_suspension)) return SkipReason::not_authorized;
     if (!is_valid_delta(change->delta)) return SkipReason::invalid_fields;
   }
   sender.has_tree = has_tree;

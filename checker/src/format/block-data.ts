@@ -37,6 +37,8 @@ const LANE_POSITION_SIZE = 52;
 const OPERATION_SIZES = [
   28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 110, 0, 43, 75, 67, 67, 0, 36, 4, 36, 0, 51,
 ];
+/** In the fields of `start_generation`. Its bit 1 says that `suspends_payments` and `holder_process_ids` follow. */
+const START_FLAGS_OFFSET = 57;
 const RECOVERY_POLICY_SIZE = 16;
 /** The threshold, the limit and the period. */
 const SIGNER_POLICY_SUFFIX_SIZE = 20;
@@ -129,7 +131,13 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     if (isKind("set_recovery") && readBoolean()) readBytes(RECOVERY_POLICY_SIZE);
     if (isKind("set_signers")) readBytes(readCount() * KEY_SIZE + SIGNER_POLICY_SUFFIX_SIZE + KEY_SIZE);
     if (isKind("import_ids")) skipImportedIds();
-    if (isKind("start_generation")) started_generation = String(fields.readBigUInt64LE());
+    if (isKind("start_generation")) {
+      started_generation = String(fields.readBigUInt64LE());
+      if (fields.readUInt8(START_FLAGS_OFFSET) & 2) {
+        readBoolean();
+        readBytes(readCount() * KEY_SIZE);
+      }
+    }
     if (isKind("change_membership", "change_registry", "start_generation"))
       readBytes(readCount() * (4 + SIGNATURE_SIZE));
   };
