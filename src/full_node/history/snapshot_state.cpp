@@ -1,13 +1,14 @@
 #include "history/snapshot_state.hpp"
 
 #include "base/parallel.hpp"
-#include "ledger/key_table.hpp"
 
 namespace proofledger {
 
 Result<Hash> load_snapshot_accounts(SnapshotReader& reader, const Genesis& genesis, Executor& executor,
                                     Committer& committer) {
-  KeyTable::reserve_chunks(reader.get_account_count_max());
+  const uint32_t account_count = reader.get_account_count_max();
+  executor.reserve_accounts(account_count);
+  committer.reserve_accounts(account_count);
   const std::array<AccountConsumer, 2> consumers{std::bind_front(&Executor::append_accounts, &executor),
                                                  std::bind_front(&Committer::append_accounts, &committer)};
   PROOFLEDGER_RETURN_IF_ERROR(reader.read_accounts(consumers, get_core_count()));
