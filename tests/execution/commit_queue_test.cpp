@@ -64,7 +64,10 @@ TEST_F(CommitQueueTest, WitnessesDoNotStarveFinalization) {
   submit("running", {});
   submit("finalize", {Kind::finalized_state});
   for (uint32_t index = 0; index < 1000; ++index) submit("witness", {Kind::witness, 5, index});
-  EXPECT_EQ(run_calls().at(1 + CommitQueue::overtaking_count_max), "finalize");
+  const std::vector<std::string> order = run_calls();
+  const auto index = std::ranges::find(order, "finalize") - order.begin();
+  EXPECT_GT(index, 1);
+  EXPECT_LE(index, CommitQueue::overtaken_delay_max / CommitQueue::backlog_delay_min);
 }
 
 TEST(RewindCostMeterTest, FollowsTheUsualCostOfLargeBlocks) {

@@ -10,4 +10,4 @@
 
 **Tests.** `CommitQueueTest`, `PipelineWitnessTest`, `SimulatedPipelineWitnessTest`, `RewindCostMeterTest` and `CapturedWitnessesDoNotChangeWithTheLedger`. They use the new interfaces, so none was run against the earlier code.
 
-**Cost.** Up to seven more threads in a producer. A witness with over 16 id slots passes the protocol thread once more. Behind a backlog, reads of the finalized state wait for up to 32 more calls.
+**Cost.** Up to seven more threads in a producer. A witness with over 16 id slots passes the protocol thread once more. Behind a backlog, reads of the finalized state can be overtaken for 50 ms.

@@ -33,10 +33,13 @@ If the remaining CPU time of 4.7 to 7.6 µs were spread evenly over 8 cores, a r
 ## Order
 
 Once the oldest call has waited 2 ms, `CommitQueue` runs the witness with the lowest position first. It waits only for appends and for the commits of lower blocks, so a queued commit does not pass a queued witness and force a rewind.
-No call is overtaken more than 32 times. The witnesses of a lease that has ended are skipped. The gain of the order by itself was not measured on real processes.
+Nothing overtakes a call that has waited 50 ms. The witnesses of a lease that has ended are skipped. The gain of the order by itself was not measured on real processes.
 
 The first version always reordered. Two seeded tests of proving then exceeded their limits. Over eight seeds with stalling hosts, its mean p99 was 337 ms against 357 for release 0.3.0, and with a slow link 303 against 284. I did not find a cause
 beyond shifted timing. The 2 ms keep the order of a thread that keeps up, and the tests pass with them.
+
+The next version let 32 calls overtake, whatever their duration. With saturated commit threads in the simulator, the goodput during the drain then fell from 4,018 and 4,052 to between 3,763 and 3,988, with limits from 4 to 32 calls.
+On a saturated thread, a witness gains only what a commit loses, so the limit is now a time. With it, the goodput is 4,018 and 3,917.
 
 ## Rewinds
 

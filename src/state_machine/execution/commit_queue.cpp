@@ -37,7 +37,6 @@ void CommitQueue::submit_entry(Entry entry) {
 CommitQueue::Entry CommitQueue::take_next_entry() {
   const std::scoped_lock lock(mutex_);
   const auto next = select_next_entry();
-  for (auto entry = entries_.begin(); entry != next; ++entry) ++entry->overtaking_count;
   Entry entry = std::move(*next);
   entries_.erase(next);
   if (entry.call.kind == Kind::witness) --witness_count_;
@@ -46,8 +45,9 @@ CommitQueue::Entry CommitQueue::take_next_entry() {
 
 std::deque<CommitQueue::Entry>::iterator CommitQueue::select_next_entry() {
   const auto oldest = entries_.begin();
-  if (witness_count_ == 0 || oldest->overtaking_count >= overtaking_count_max) return oldest;
-  if (scheduler_.get_time() - oldest->submit_time < backlog_delay_min) return oldest;
+  if (witness_count_ == 0) return oldest;
+  const Duration delay = scheduler_.get_time() - oldest->submit_time;
+  if (delay < backlog_delay_min || delay >= overtaken_delay_max) return oldest;
   auto witness = entries_.end();
   for (auto entry = oldest; entry != entries_.end() && entry->call.kind != Kind::barrier; ++entry) {
     if (entry->call.kind != Kind::witness) continue;

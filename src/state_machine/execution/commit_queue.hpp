@@ -34,8 +34,8 @@ struct CommitCall {
 /// queued witness needs.
 class CommitQueue {
  public:
-  /// The oldest call runs once this many have overtaken it, so that finalization proceeds under any load.
-  static constexpr uint32_t overtaking_count_max = 32;
+  /// Nothing overtakes a call that has waited this long. The thread is then saturated, and finalization must proceed.
+  static constexpr Duration overtaken_delay_max = 50ms;
 
   /// The queue has a backlog if its oldest call has waited this long.
   static constexpr Duration backlog_delay_min = 2ms;
@@ -59,7 +59,6 @@ class CommitQueue {
     Callback work;
     Callback on_done;
     TimePoint submit_time;
-    uint32_t overtaking_count = 0;
   };
 
   class CallSubmitter final : public JobQueue {
