@@ -37,6 +37,30 @@ TEST_F(GenerationTest, StartAppendsPlaceholdersAndHasNoOutcome) {
   EXPECT_EQ(get_balance(106), 5U);
 }
 
+TEST_F(GenerationTest, GroupWithAStartProvesItsAccountsAtEachFinalizedHeight) {
+  execute(sign_start(7, 100));
+  ASSERT_EQ(execute(0, OpenAccount{make_test_wallet_key(106).get_public_key(), test_currency}), "applied");
+  ASSERT_EQ(execute(1, Transfer{106, 5}), "applied");
+  for (Height finalized_height = 1; finalized_height <= ledger.executor->get_executed_height(); ++finalized_height) {
+    const TestLedger replayed(chain, accounts);
+    std::vector<BlockHeader> headers;
+    for (Height height = 1; height <= ledger.executor->get_executed_height(); ++height) {
+      const CommittedBlockPtr block = ledger.committer->commit_block(height);
+      replayed.committer->append_block(block->executed);
+      headers.push_back(block->header);
+    }
+    EXPECT_EQ(replayed.committer->commit_final_blocks(headers).back()->header, headers.back());
+    for (const Height height : {finalized_height, headers.back().height}) {
+      replayed.committer->finalize(height);
+      const AccountId last_id = replayed.committer->prove_finalized_account(0, 0).account_count - 1;
+      for (const AccountId account_id : {0U, last_id / 2, last_id}) {
+        EXPECT_TRUE(verify_account_proof(replayed.committer->prove_finalized_account(account_id, 0),
+                                         headers[height - 1].state_root));
+      }
+    }
+  }
+}
+
 TEST_F(GenerationTest, PlaceholderIsNeitherPaidNorFound) {
   execute(sign_start(7, 100));
   for (const AccountId account_id : {6U, 50U, 105U}) {

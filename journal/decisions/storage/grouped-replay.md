@@ -37,8 +37,18 @@ With jemalloc, an audit of 2.75 million transfers on those 4 cores took 10.8 and
 
 ## Results
 
-`bench/replay_benchmark.py` with 5 million wallets and blocks of about 3,000, on those 4 shared cores and before jemalloc, gave in one run 610,000 a second for the replay,
-250,000 for the audit without signatures, and 760,000 for the signatures alone.
+`bench/replay_benchmark.py` on 8 cores of an idle AMD EPYC without AVX-512 IFMA, with 40 million wallets and 7.5 million transfers that were offered at 150,000 a second. The rates leave out the loading of the accounts.
+No snapshot was complete at the end of that load, so these runs start at the genesis and **read no pages of ids**. They also index nothing, and the audit stays below its first scratch file. All audits passed.
+
+| Transactions a second, three runs | | | |
+|---|---|---|---|
+| Replay with groups and reading ahead turned off, but with the new id tries and state tree; alternating with the next row | 662,000 | 617,000 | 677,000 |
+| Replay | 906,000 | 861,000 | 919,000 |
+| Audit with every state root, and the signatures of one block in 1,000 | 572,000 | 571,000 | 564,000 |
+| `--signatures-only`, including its start | 691,000 | 688,000 | 686,000 |
+
+So groups and reading ahead give 1.37 times by themselves there. The audit's changes were not measured by themselves, apart from jemalloc; on 4 shared cores it did 250,000 a second before jemalloc.
+The rates of a standby and of a replay from peers were not measured.
 
 ## Options that were not taken
 
@@ -56,7 +66,7 @@ With jemalloc, an audit of 2.75 million transfers on those 4 cores took 10.8 and
 
 ## The limit, and what stands in the way
 
-At 6.4 µs of CPU, 8 cores allow 1.25 million a second. The protocol thread takes 1.5 µs, which allows 670,000: 0.8 µs of it are cache misses in the executor's table of
+These are the figures of the shared machine, with pages. At 6.4 µs of CPU, 8 cores allow 1.25 million a second. The protocol thread takes 1.5 µs, which allows 670,000: 0.8 µs of it are cache misses in the executor's table of
 unsettled ids, and 0.2 µs derive each slot twice. Execution is sequential, so that thread is the limit.
 
 The audit's limit is its commit thread, which waits at several barriers for each block. The next step would hash the id tries of one block beside the accounts of the previous one.
