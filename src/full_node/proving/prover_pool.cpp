@@ -581,6 +581,10 @@ uint32_t ProverPool::count_threads(const std::vector<uint32_t>& prover_indexes) 
 
 uint32_t ProverPool::count_lent_threads() const {
   std::vector<uint32_t> indexes = list_owned_provers();
+  // An adopted prover may be cut off together with its home, until it passes a probe.
+  std::erase_if(indexes, [&](uint32_t index) {
+    return context_.chain->membership.provers[index].home_producer != context_.self_index && tracker_.is_late(index);
+  });
   if (indexes.size() > 1) std::erase_if(indexes, [&](uint32_t index) { return is_dedicated_collector(index); });
   return count_threads(indexes);
 }

@@ -71,7 +71,7 @@ class ProverPool {
   Status handle_message(uint32_t prover_index, ByteSpan message);
 
   uint32_t count_owned_threads() const { return count_threads(list_owned_provers()); }
-  /// Returns the owned threads without those of a dedicated collector.
+  /// Returns the owned threads without those of a dedicated collector, and of adopted provers that are late.
   uint32_t count_lent_threads() const;
   /// Returns the owned threads without those of stragglers, unless all owned provers are stragglers.
   uint32_t count_preferred_threads() const { return count_threads(list_preferred_provers()); }
