@@ -9,6 +9,8 @@ namespace {
 
 class FinalityBoundsTest : public LoadedClusterTest {
  protected:
+  using LoadedClusterTest::LoadedClusterTest;
+
   uint32_t count_final_accounts() const { return cluster.get_checker().get_ledger().get_model().get_account_count(); }
 
   BlockDescriptor read_final_descriptor() {
@@ -101,18 +103,57 @@ TEST_F(FinalityBoundsTest, ActiveTimeFollowsNeitherAJumpOfAllClocksNorItsCorrect
   EXPECT_LT(measure_active_time_ms([&] { shift_clocks(0s); }), 2 * lag_max_ms);
 }
 
-TEST_F(FinalityBoundsTest, HoldersContinueThePauseFromASnapshotOfTheLastBlock) {
-  cluster.finish();
-  shift_clocks(1h);
-  const uint64_t paused_ms = read_final_descriptor().paused_ms;
-  for (ClusterMember& member : cluster.get_members()) member.restart();
-  wait_for_progress(60s);
-  EXPECT_LT(read_final_descriptor().paused_ms - paused_ms, 10'000);
-}
-
 TEST_F(FinalityBoundsTest, LeaderThatIgnoresReleasesIsReplaced) {
   const ClusterMember& liar = install_faulty_leader("ignore-releases");
   cluster.wait_until("the leader is replaced", [&] { return &cluster.get_leader() != &liar; }, 15s);
+}
+
+/// The chain has paused for an hour, and every holder has a snapshot of the last final block.
+class SnapshotBoundsTest : public FinalityBoundsTest {
+ protected:
+  SnapshotBoundsTest() : FinalityBoundsTest({.settings = {.producer = {.snapshot_interval_transactions = 1}}}) {}
+
+  void SetUp() override {
+    cluster.finish();
+    shift_clocks(1h);
+    wait_for_progress();
+    crash_members(NodeRole::prover);
+    cluster.run_for(500ms);
+    last_descriptor = read_final_descriptor();
+    for (uint32_t index = 0; index < holder_count; ++index) {
+      ASSERT_EQ(cluster.get_member(make_producer_id(index)).get_number("snapshot_height"), last_descriptor.height);
+    }
+  }
+
+  /// Restarts all holders, of which the first `count` have lost their blocks.
+  void restart_without_blocks(uint32_t count) {
+    crash_members(NodeRole::producer);
+    for (uint32_t index = 0; index < count; ++index) {
+      ClusterMember& holder = cluster.get_member(make_producer_id(index));
+      DiskBackup backup = holder.back_up_disk();
+      std::erase_if(backup.image.files, [](const auto& file) {
+        return file.first.extension() == ".blocks" || file.first.extension() == ".offsets";
+      });
+      holder.restore_disk(backup);
+    }
+    start_members();
+    wait_for_progress(60s);
+  }
+
+  static constexpr uint32_t holder_count = 4;
+  BlockDescriptor last_descriptor;
+};
+
+TEST_F(SnapshotBoundsTest, PauseContinuesIfOneHolderHasTheBlock) {
+  restart_without_blocks(holder_count - 1);
+  const BlockDescriptor descriptor = read_final_descriptor();
+  EXPECT_GE(descriptor.paused_ms, last_descriptor.paused_ms);
+  EXPECT_GT(descriptor.get_active_time_ms(), last_descriptor.get_active_time_ms());
+}
+
+TEST_F(SnapshotBoundsTest, ActiveTimeRestartsIfNoHolderHasTheBlock) {
+  restart_without_blocks(holder_count);
+  EXPECT_LT(read_final_descriptor().get_active_time_ms(), 60'000);
 }
 
 struct ForgedBlock {
