@@ -24,8 +24,8 @@ class KeyRecoveryTest : public ControlFixture {
     return send(agent, CompleteRecovery{owner, get_key(key_index)});
   }
 
-  /// Unlike that of ControlFixture, its transaction outlasts the margin.
-  void set_frozen(AccountId account_id, bool is_frozen) {
+  /// Unlike that of set_frozen(), its transaction outlasts the margin.
+  void send_freezing(AccountId account_id, bool is_frozen) {
     ASSERT_EQ(send(compliance_authority, SetFrozen{account_id, is_frozen}), "applied");
   }
 
@@ -154,14 +154,14 @@ TEST_F(KeyRecoveryTest, GenerationVoidsTheRequest) {
 
 TEST_F(KeyRecoveryTest, FreezeStopsTheRecoveryAccountButNoCancellation) {
   advance_time(due_time_ms);
-  set_frozen(agent, true);
-  set_frozen(owner, true);
+  send_freezing(agent, true);
+  send_freezing(owner, true);
   EXPECT_EQ(complete(), "sender_frozen");
   EXPECT_EQ(request(), "sender_frozen");
   const Height height = ledger.executor->get_executed_height();
   EXPECT_EQ(send(owner, CancelRecovery{owner}), "applied");
   ledger.roll_back(height);
-  set_frozen(agent, false);
+  send_freezing(agent, false);
   ASSERT_EQ(complete(), "applied");
   EXPECT_EQ(send_with(owner, payment, new_key), "sender_frozen");
 }
