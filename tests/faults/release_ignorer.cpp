@@ -5,7 +5,7 @@
 namespace proofledger {
 namespace {
 
-/// Hides the other holders' grants from the producer once it has ordered a block.
+/// Hides the other holders' synced heights from the producer once it has ordered a block.
 class ReleaseIgnorer final : public ForwardingTransport {
  public:
   using ForwardingTransport::ForwardingTransport;
@@ -16,10 +16,12 @@ class ReleaseIgnorer final : public ForwardingTransport {
   }
 
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
-    if (has_ordered_ && channel == Channel::ordering && has_alternative_tag<OrderingMessage, ReleaseGrant>(message)) {
-      return {};
-    }
-    return ForwardingTransport::on_message(peer, channel, message);
+    auto grant = has_ordered_ && channel == Channel::ordering
+                     ? decode_alternative<OrderingMessage, ReleaseGrant>(message)
+                     : std::nullopt;
+    if (!grant) return ForwardingTransport::on_message(peer, channel, message);
+    grant->synced_height = 0;
+    return ForwardingTransport::on_message(peer, channel, encode(OrderingMessage(*grant)));
   }
 
  private:

@@ -103,7 +103,13 @@ TEST_F(FinalityBoundsTest, ActiveTimeFollowsNeitherAJumpOfAllClocksNorItsCorrect
   EXPECT_LT(measure_active_time_ms([&] { shift_clocks(0s); }), 2 * lag_max_ms);
 }
 
-TEST_F(FinalityBoundsTest, LeaderThatIgnoresReleasesIsReplaced) {
+/// With this timeout, no other check replaces a leader within the test.
+class WithholdingLeaderTest : public FinalityBoundsTest {
+ protected:
+  WithholdingLeaderTest() : FinalityBoundsTest({.settings = {.consensus = {.leader_timeout = 600s}}}) {}
+};
+
+TEST_F(WithholdingLeaderTest, LeaderThatIgnoresReleasesIsReplaced) {
   const ClusterMember& liar = install_faulty_leader("ignore-releases");
   cluster.wait_until("the leader is replaced", [&] { return &cluster.get_leader() != &liar; }, 15s);
 }
