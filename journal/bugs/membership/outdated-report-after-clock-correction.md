@@ -9,3 +9,5 @@
 - **What remains:** If only a holder that was down has the outdated report, it spreads on that holder's return, until the member repeats its own within 5 minutes.
 - **Regression:** A model tester confirmed that a member of 0.3.0 loses the exception for a clock that was over an hour fast. Restoring it beside the new order would let two holders replace each other's reports,
   and would serve only earlier programs. The changelog has the upgrade step, and `ReportOfAnEarlierVersionFollowsACorrectedClock` is expected to fail.
+
+Members of 0.3.0 no longer link with those of 0.4.0, so that expected failure was deleted.
