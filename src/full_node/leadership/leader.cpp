@@ -11,6 +11,8 @@ constexpr Duration join_retry_interval_max = 1s;
 constexpr Duration challenge_interval_min = 250ms;
 /// Keeps one stalled round from delaying the next proposals.
 constexpr Duration round_duration_max = 400ms;
+/// A proposal is deferred for at most this fraction of leader_timeout, which is half of what followers allow.
+constexpr int deferral_timeout_divisor = 10;
 constexpr Duration idle_heartbeat_interval = 500ms;
 /// With 16 holders, the confirmations take 7 kbit/s on each link.
 constexpr Duration confirmation_interval = 1s;
@@ -59,6 +61,7 @@ Status Leader::add_endorsement(const EndorsedJoin& endorsed_join) {
 std::optional<TimePoint> Leader::advance() {
   std::optional<TimePoint> next_time;
   if (dependencies_.follower.get_certified_view() == view_) {
+    deferral_.record_committable_height(dependencies_.host.get_committable_height(), dependencies_.context.get_time());
     next_time = propose();
   } else {
     request_joins();
@@ -125,6 +128,12 @@ Duration Leader::get_proposal_interval(bool has_open_proposal) const {
   return std::max(dependencies_.context.settings.proposal_interval_min, spacing);
 }
 
+// Half a round later the other open proposal completes, and its successor could commit the block.
+Duration Leader::get_proof_delay_max() const {
+  const Duration deferral_max = dependencies_.context.settings.leader_timeout / deferral_timeout_divisor;
+  return round_duration_ + std::min(round_duration_ / int{pipeline_depth}, deferral_max);
+}
+
 void Leader::select_order_tip(Proposal& proposal) const {
   const std::vector<BlockDescriptor> blocks = dependencies_.host.list_ordered_blocks(
       get_block_key(proposal.commit_tip), last_vote_ ? last_vote_->tip.height : 0);
@@ -184,6 +193,10 @@ std::optional<TimePoint> Leader::propose() {
   const TimePoint now = context.get_time();
   const TimePoint due_time = proposal_time_ + get_proposal_interval(round > justify_round + 1);
   if (now < due_time) return due_time;
+  if (const auto deadline = deferral_.find_deadline(justify.vote.tip.height, get_proof_delay_max());
+      has_view_justify && deadline && now < *deadline) {
+    return deadline;
+  }
 
   ChallengeRouter& challenges = follower.get_challenge_router();
   if (!last_vote_) challenges.restart_routing();
@@ -212,6 +225,7 @@ std::optional<TimePoint> Leader::propose() {
   }
   last_vote_ = make_vote(context.chain, proposal);
   proposal_time_ = now;
+  deferral_.record_proposal(last_vote_->tip.height, now);
   dependencies_.host.on_proposal_sent(*last_vote_);
   follower.publish_proposal(sign_proposal(context.chain, dependencies_.identity_key, std::move(proposal)));
   return now + context.settings.proposal_interval_min;

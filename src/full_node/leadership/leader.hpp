@@ -2,6 +2,7 @@
 
 #include "consensus/follower.hpp"
 #include "leadership/producer_consensus.hpp"
+#include "leadership/proposal_deferral.hpp"
 
 namespace proofledger {
 
@@ -38,6 +39,8 @@ class Leader {
   void publish_join(std::vector<JoinEndorsement> endorsements);
   bool needs_empty_proposal() const;
   Duration get_proposal_interval(bool has_open_proposal) const;
+  /// Returns how long after the proposal of an order tip its proof is still awaited.
+  Duration get_proof_delay_max() const;
   /// Adds the blocks to commit to `proposal`, or moves it to the round that drops ordered blocks. Returns false if the
   /// voting rules allow no proposal yet.
   bool select_commit_tip(Proposal& proposal) const;
@@ -73,6 +76,7 @@ class Leader {
   uint64_t required_round_ = 0;
   /// Moving average of the time from a proposal to its certificate.
   Duration round_duration_{};
+  ProposalDeferral deferral_;
   std::vector<QuorumCertificate> unsent_certificates_;
 
   /// When each open ballot was sent.

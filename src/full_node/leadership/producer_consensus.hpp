@@ -76,6 +76,8 @@ class ConsensusHost {
   /// With `order_tip`, they do not pass that block, and the custody certificate is for it.
   virtual std::optional<ChainExtension> find_extension(const BlockReference& parent,
                                                        const std::optional<BlockKey>& order_tip) = 0;
+  /// Returns the height up to which the leader's blocks are proven, committed and have custody.
+  virtual Height get_committable_height() const { return UINT64_MAX; }
   /// Returns the leader's blocks after `parent` whose first vote round is due, and at least those up to `height_min`.
   /// At most extension_header_count_max; none if `parent` is not on its chain.
   virtual std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height height_min) const = 0;

@@ -55,6 +55,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   std::optional<ChainExtension> find_extension(const BlockReference& parent,
                                                const std::optional<BlockKey>& order_tip) override;
   std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height height_min) const override;
+  Height get_committable_height() const override {
+    return std::min(std::get<1>(proposable_blocks_), std::get<2>(proposable_blocks_));
+  }
   void cut_block() override;
   void on_proposal_verified(const Vote& vote) override { holder_.get_releases().handle_proposal(vote); }
   void on_proposal_sent(const Vote& vote) override;
