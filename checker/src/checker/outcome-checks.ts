@@ -2,6 +2,7 @@
 import type { Hex, Transaction, TransactionResponse } from "../format/api.js";
 import { isNonceUnused } from "../format/chain.js";
 import { isOpening } from "../format/controls.js";
+import { selectGovernanceGeneration } from "../format/membership.js";
 import { findUsedAttempt } from "../format/payment-id.js";
 import { deriveResolutionId, findReservation, hashReservation, RESOLUTION_KINDS } from "../format/reservation.js";
 import { AMOUNT_MAX, listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
@@ -106,6 +107,15 @@ function createValidator(
   };
 }
 
+/** Returns true for a governance change of format 1 in an epoch whose governance must sign a generation by the end. */
+function lacksSignedGeneration(observations: Observations, { transaction }: SignedTransaction): boolean {
+  const { operation, format } = transaction;
+  const change = operation.kind === "change_membership" ? operation.change : operation;
+  const membership = "delta" in change ? observations.epochs.all[Number(change.delta.epoch)]?.membership : undefined;
+  const generation = observations.listGenerations().at(-1)?.number;
+  return format !== 2 && membership !== undefined && selectGovernanceGeneration(membership, generation) !== "0";
+}
+
 export function listSubmissions(observations: Observations) {
   return observations.exchanges.flatMap((exchange) => {
     if (exchange.request.type !== "submit") return [];
@@ -195,6 +205,7 @@ export function checkRefusalReasons(observations: Observations, verdict: Verdict
         operation.kind === "change_membership" &&
         isSuperseded(observations, signed, operation.change)) ||
       (response.code === "not_authorized" && registryChanges.get(signed.hash)?.isStale === true) ||
+      (response.code === "not_authorized" && lacksSignedGeneration(observations, signed)) ||
       (response.code === "not_authorized" && isExpiryOfResolved(observations, signed)) ||
       (response.code === "expired" && Number(expiry_height) <= finalHeight) ||
       (response.code === "invalid_fields" && operation.kind === "cancel_nonces");
