@@ -2,13 +2,16 @@
 
 import csv
 import io
+import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from unittest import mock
 
 from api_client import call_operation
 from deal_case import DealCase
-from harness import SMALL_CLUSTER, run_command, wait_until, write_csv
+from harness import BIN_DIRECTORY, SMALL_CLUSTER, run_command, wait_until, write_csv
 from restore_case import RestoreTestCase
 
 # No period boundary falls into a test, except once in 366 days.
@@ -107,6 +110,29 @@ class KeyRecoveryTest(ControlCase):
         self.assert_refused("usage_invalid", *setting, recovery_wallet=31)
         self.assert_refused("unknown_account", *setting, recovery_wallet=5000, recovery_delay=5)
         self.assert_refused("usage_invalid", *self.make_recovery_step("request", 30, "00" * 32))
+
+
+class RecoveryDueTimeTest(ControlCase):
+    def test_pause_before_the_request_does_not_backdate_the_due_time(self):
+        # The restart ends the clock offset, which pauses the chain for a day.
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
+                             PROOFLEDGER_CLOCK_OFFSET_SECONDS="-86400"):
+            cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1, replicas=1)
+            cluster.stop()
+        cluster.start()
+        delay_seconds = 3600
+        self.set_recovery(20, delay_seconds)
+        height = self.run_command(*self.make_recovery_step("request", 20, self.create_key()[1]))["height"]
+        token_file = self.get_path("owner.token")
+        self.run_command("token", "issue", accounts=20, output=token_file)
+        show_command = "wallet", "recovery", "show", "--wallet", 20, "--token-file", token_file
+        shown = wait_until("the token is valid", lambda: self.try_command(*show_command).get("recovery_request"))
+        request_time_ms = cluster.fetch_json("producer-0", f"/v1/blocks/{height}")["timestamp_ms"]
+        self.assertEqual(datetime.fromisoformat(shown["due_time"]).timestamp(), request_time_ms // 1000 + delay_seconds)
+
+        wait_until("the replica has the request",
+                   lambda: cluster.fetch_node_status("replica-0")["finalized_height"] >= int(height))
+        self.assertGreater(cluster.fetch_node_status("replica-0").get("recovery_time_offset_ms", 0), 86_000_000)
 
 
 class SignerTest(ControlCase):

@@ -127,14 +127,37 @@ Height FinalityGuard::find_released_height() const {
   return std::max(releases_.get_released_height(), faulty_count_max < heights.size() ? heights[faulty_count_max] : 0);
 }
 
-std::optional<uint64_t> FinalityGuard::find_active_time_max_ms() {
+// A request has the active time of its own block, which a fall of the clocks puts below that of the released one.
+uint64_t FinalityGuard::find_lowest_fall_ms(Height released_height, Height last_height) {
+  if (!tree_.is_on_chain(scanned_tip_)) {
+    scanned_tip_ = {};
+    active_time_falls_.clear();
+  }
+  for (Height height = std::max(scanned_tip_.height, released_height); height < last_height; ++height) {
+    const BlockDescriptor* parent = find_descriptor(height);
+    const BlockDescriptor* block = find_descriptor(height + 1);
+    if (parent == nullptr || block == nullptr) break;
+    if (block->get_active_time_ms() < parent->get_active_time_ms()) {
+      active_time_falls_.emplace(height + 1, block->get_active_time_ms());
+    }
+    scanned_tip_ = tree_.get_key(height + 1);
+  }
+  std::erase_if(active_time_falls_, [&](const auto& fall) { return fall.first <= pipeline_.get_finalized_height(); });
+  uint64_t lowest_ms = UINT64_MAX;
+  for (const auto& [height, active_time_ms] : active_time_falls_) {
+    if (released_height < height && height <= last_height) lowest_ms = std::min(lowest_ms, active_time_ms);
+  }
+  return lowest_ms;
+}
+
+std::optional<uint64_t> FinalityGuard::find_active_time_max_ms(Height parent_height) {
   const Height height =
       std::max(std::min(find_released_height(), tree_.get_final_height()), pipeline_.get_finalized_height());
   // No request precedes the first block, so the time since the genesis needs no pause.
   if (tree_.get_tip().height == 0) return UINT64_MAX;
   const BlockDescriptor* released = find_descriptor(std::max<Height>(height, 1));
   if (released == nullptr) return std::nullopt;
-  return released->get_active_time_ms() + lag_max_ms_;
+  return std::min(released->get_active_time_ms(), find_lowest_fall_ms(height, parent_height)) + lag_max_ms_;
 }
 
 bool FinalityGuard::has_processed_finality() const {
@@ -164,7 +187,7 @@ FinalityGuard::ChainCheck FinalityGuard::check_chain(const ExemptHeights& exempt
         return {height, has_processed_finality()};
       }
       if (height >= exempt.certified) {
-        const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms();
+        const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms(height);
         if (!active_time_max_ms) break;
         if (!is_active_time_bounded(*parent, block, *active_time_max_ms)) return {height, has_processed_finality()};
       }
@@ -176,7 +199,7 @@ FinalityGuard::ChainCheck FinalityGuard::check_chain(const ExemptHeights& exempt
 
 std::optional<FinalityGuard::Bounds> FinalityGuard::choose_bounds(uint64_t timestamp_ms, bool may_raise_count) {
   const BlockDescriptor* parent = find_descriptor(tree_.get_tip().height);
-  const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms();
+  const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms(tree_.get_tip().height);
   if (parent == nullptr || !active_time_max_ms) return std::nullopt;
   // A release quorum has synced the certificate of the finalized state, so the block waits for no sync.
   return Bounds{std::max(parent->certified_account_count, may_raise_count ? count_finalized_accounts() : 0),
@@ -191,7 +214,7 @@ bool FinalityGuard::is_leader_withholding(View view) {
   }
   const TimePoint now = context_.get_time();
   const BlockDescriptor* tip = find_descriptor(tree_.get_tip().height);
-  const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms();
+  const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms(tree_.get_tip().height);
   if (tip == nullptr || tip->height == 0 || !active_time_max_ms) return false;
   if (samples_.empty() || now >= samples_.back().time + (duty_timeout / 4)) {
     samples_.push_back({now, count_finalized_accounts(), *active_time_max_ms});

@@ -67,8 +67,12 @@ class FinalityGuard {
   uint32_t count_synced_accounts();
   /// Returns the highest height that this holder, or over a third of all, has released.
   Height find_released_height() const;
-  /// Returns nothing while the descriptor of the released block is unknown.
-  std::optional<uint64_t> find_active_time_max_ms();
+  /// Returns the lowest active time to which a block above `released_height`, up to `last_height`, falls; or
+  /// UINT64_MAX.
+  uint64_t find_lowest_fall_ms(Height released_height, Height last_height);
+  /// Returns the bound for the block after `parent_height`, or nothing while the released block's descriptor is
+  /// unknown.
+  std::optional<uint64_t> find_active_time_max_ms(Height parent_height);
   bool has_processed_finality() const;
 
   const HolderContext& context_;
@@ -91,6 +95,9 @@ class FinalityGuard {
   uint32_t finalized_count_ = 0;
   /// The last block that check_chain() accepted.
   BlockKey accepted_tip_;
+  /// By height, up to scanned_tip_: the active time of each unfinalized block that has less than its parent.
+  std::map<Height, uint64_t> active_time_falls_;
+  BlockKey scanned_tip_;
   View sampled_view_ = 0;
   BlockDescriptor sampled_tip_;
   /// The older one binds the leader.

@@ -1,6 +1,7 @@
 #include "replica/replica_node.hpp"
 
 #include "availability/answer_quorums.hpp"
+#include "ledger/control_rules.hpp"
 #include "producer/state_loader.hpp"
 #include "sessions/nonce_state.hpp"
 
@@ -164,6 +165,8 @@ void ReplicaNode::handle_tick() {
 void ReplicaNode::on_block_finalized(const TailBlock& block) {
   queries_.handle_finalized(block.committed);
   storage_.handle_finalized(block.committed);
+  recovery_time_offset_ms_ = get_recovery_time_offset_ms(block.ordered->block->descriptor,
+                                                         compute_lag_max_ms(context_.chain->genesis.proof_profile));
 }
 
 NodeStatus ReplicaNode::get_status() const {
@@ -175,6 +178,7 @@ NodeStatus ReplicaNode::get_status() const {
   // The alerts on a stall and on lost producers take this number from holders only.
   status.numbers.erase("finalized_height_age_ms");
   forwarder_.add_status(status);
+  status.numbers["recovery_time_offset_ms"] = recovery_time_offset_ms_;
   const std::vector<uint32_t> live_indexes = links_.list_live_holders();
   const AnswerQuorums quorums = compute_answer_quorums(context_.chain->membership);
   status.numbers["replica_refusing"] = !status.is_serving();

@@ -26,10 +26,22 @@ std::vector<std::string> describe_signer_change(AccountId account_id, const SetS
   return lines;
 }
 
-/// Returns the earliest date of the completion. The pauses count only if the token may read the session's block.
-uint64_t estimate_due_time_ms(const WalletSession& session, const RecoveryRequest& request) {
+/// Returns the request's timestamp plus the delay. Unlike due_time_ms, that includes the pauses before the request.
+uint64_t estimate_due_time_from_headers(const WalletSession& session, const RecoveryPolicy& policy,
+                                        const RecoveryRequest& request) {
+  const Result<BlockHeader> requested = session.client->fetch_header(request.due_height - policy.delay_block_count);
+  const Result<BlockHeader> latest = session.client->fetch_header(session.state.height);
+  // After a correction of the clocks, the request's timestamp would give a date that is too late.
+  if (!requested || !latest || latest->timestamp_ms < requested->timestamp_ms) return request.due_time_ms;
+  return requested->timestamp_ms + policy.delay_ms;
+}
+
+/// Returns the earliest date of the completion. The margin and the pauses after the request count only if the token may
+/// read the session's block.
+uint64_t estimate_due_time_ms(const WalletSession& session, const RecoveryPolicy& policy,
+                              const RecoveryRequest& request) {
   const Result<BlockData> block = session.client->fetch_block(session.state.height);
-  if (!block) return request.due_time_ms;
+  if (!block) return estimate_due_time_from_headers(session, policy, request);
   const uint64_t lag_max_ms = compute_lag_max_ms(session.client->get_chain().genesis.proof_profile);
   return request.due_time_ms + get_recovery_time_offset_ms(block->descriptor, lag_max_ms);
 }
@@ -71,9 +83,10 @@ Status add_recovery_members(const WalletSession& session, boost::json::object& s
   if (!request) return {};
   return session.client->prove_registry().map([&](const RegistryAnswer& answer) {
     if (request->generation < answer.proof.registry.get_generation()) return;
-    summary["recovery_request"] = {{"public_key", format_public_key(request->new_key)},
-                                   {"due_time", format_utc_time(estimate_due_time_ms(session, *request))},
-                                   {"due_height", request->due_height}};
+    summary["recovery_request"] = {
+        {"public_key", format_public_key(request->new_key)},
+        {"due_time", format_utc_time(estimate_due_time_ms(session, recovery->policy, *request))},
+        {"due_height", request->due_height}};
   });
 }
 

@@ -103,6 +103,19 @@ TEST_F(FinalityBoundsTest, ActiveTimeFollowsNeitherAJumpOfAllClocksNorItsCorrect
   EXPECT_LT(measure_active_time_ms([&] { shift_clocks(0s); }), 2 * lag_max_ms);
 }
 
+TEST_F(FinalityBoundsTest, TailWithoutProofsDoesNotRegainAFallOfAllClocks) {
+  cluster.finish();
+  const uint64_t start_ms = read_final_descriptor().get_active_time_ms();
+  crash_members(NodeRole::prover);
+  cluster.start_load({.transactions_per_second = 5});
+  shift_clocks(-1h);
+  shift_clocks(0s);
+  start_members();
+  wait_for_progress(60s);
+  // A request in the tail has the lower active time, so regaining the hour would complete its delay.
+  EXPECT_LT(read_final_descriptor().get_active_time_ms() + (1h / 1ms), start_ms + (3 * lag_max_ms));
+}
+
 /// With this timeout, no other check replaces a leader within the test.
 class WithholdingLeaderTest : public FinalityBoundsTest {
  protected:
