@@ -198,6 +198,37 @@ TEST_F(LostBlockTest, LostFreezeHoldsUntilItIsRepeated) {
   EXPECT_EQ(send(1, payment), "sender_frozen");
 }
 
+TEST_F(LostBlockTest, RevokedAuthorityCannotUndoAFreezeOfTheBackup) {
+  set_frozen(1, true);
+  create_backup();
+  const RegistryDelta revocation{.revocations = {{Role::compliance_authority, compliance_authority}}};
+  ASSERT_EQ(send(0, sign_current_delta(revocation)), "applied");
+  restore_backup();
+  const SetFrozen unfreezing{1, false};
+  EXPECT_EQ(send(compliance_authority, unfreezing), "payments_suspended");
+  ASSERT_EQ(send(0, sign_current_delta(revocation)), "applied");
+  resume_payments();
+  EXPECT_EQ(send(compliance_authority, unfreezing), "not_compliance_authority");
+  EXPECT_EQ(send(1, payment), "sender_frozen");
+}
+
+TEST_F(LostBlockTest, LostCaptureOfAnUnfrozenPayerCanBeRepeated) {
+  const Reserve reserve{2, 2, 100, 20, {}, test_currency};
+  ASSERT_EQ(execute_key("payout", 0, reserve), "applied");
+  set_frozen(1, true);
+  create_backup();
+  set_frozen(1, false);
+  const CaptureReservation capture{make_reservation(1, make_attempt(1, "payout").id, reserve), 100};
+  ASSERT_EQ(send(2, capture), "applied");
+  restore_backup();
+  advance_time(backup_height + 1000);
+  resume_payments();
+  ASSERT_EQ(send(compliance_authority, SetFrozen{1, false}), "applied");
+  const std::string result = send(2, capture);
+  expect_known_failure("an unfreeze needs resumed payments, which end the grace period of expired reservations",
+                       [&] { EXPECT_EQ(result, "applied"); });
+}
+
 TEST_F(LostBlockTest, PermanentlyRefusedFormat1TransferNeverPays) {
   const Transaction transfer = sign_operation(legacy_wallet, payment);
   ASSERT_EQ(execute(sign_attempt(legacy_wallet, {enable_ids_id}, EnableIds())), "applied");
@@ -217,6 +248,22 @@ TEST_F(LostBlockTest, ReplacedKeyCannotTakeOverItsWallet) {
   const std::string result = send(1, RotateKey{get_key(21)});
   expect_known_failure("whoever has a key that a lost block replaced can rotate it before the owner",
                        [&] { EXPECT_NE(result, "applied"); });
+}
+
+TEST_F(LostBlockTest, ReplacedKeyInstallsNoRecoveryAccountThatOutlastsTheRotation) {
+  ASSERT_EQ(send(2, RotateKey{get_key(20)}), "applied");
+  restore_backup();
+  EXPECT_EQ(send(2, SetRecovery{RecoveryPolicy{0, 1000, 1}}), "payments_suspended");
+  ASSERT_EQ(send(2, RotateKey{get_key(20)}), "applied");
+  resume_payments();
+  EXPECT_EQ(send(0, RequestRecovery{2, get_key(21)}), "not_recovery_account");
+}
+
+TEST_F(LostBlockTest, RecoveryAccountCanBeRemovedDuringASuspension) {
+  ASSERT_EQ(send(1, SetRecovery{RecoveryPolicy{2, 1000, 1}}), "applied");
+  create_backup();
+  restore_backup();
+  EXPECT_EQ(send(1, SetRecovery()), "applied");
 }
 
 TEST_F(LostBlockTest, TooFewPlaceholdersGiveNoLostAddressToAnotherOwner) {

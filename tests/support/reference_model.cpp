@@ -300,6 +300,13 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
           0) {
     return SkipReason::payments_suspended;
   }
+  if (registry_.has_role(payment_suspension)) {
+    const auto* freezing = find_kind<SetFrozen>(transaction.operation);
+    const auto* recovery = find_kind<SetRecovery>(transaction.operation);
+    if ((freezing != nullptr && !freezing->is_frozen) || (recovery != nullptr && recovery->policy)) {
+      return SkipReason::payments_suspended;
+    }
+  }
   if (expiry != nullptr) {
     const OpenReservation* entry = find_open_reservation(expiry->reservation);
     if (entry == nullptr || descriptor.timestamp_ms <= entry->expiry_time_ms) return SkipReason::not_authorized;

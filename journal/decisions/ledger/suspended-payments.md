@@ -7,7 +7,7 @@ clients out, and only if the operator installed it. A [review](../../reviews/res
 
 ## Rule
 
-A start with `suspends_payments` skips transfers, issuances, redemptions, reservations, and the request and completion of a key recovery. A skip uses no nonce or id, so the same bytes pay later.
+A start with `suspends_payments` skips transfers, issuances, redemptions, reservations, [unfreezes, new recovery wallets](../../bugs/backup/revoked-authority-acts-during-a-suspension.md), and the request and completion of a key recovery. A skip uses no nonce or id, so the same bytes pay later.
 Everything that withdraws authority executes. So do captures, because their reservations expire. A registry change ends the suspension; a later generation does not.
 
 The draft sets the flag if a loss is declared, or if witnesses are missing and the chain has halted. A recovery with witnesses has no generation, and a quorum that still votes knows every final block,
@@ -22,7 +22,7 @@ so neither suspends. Where the loss is only possible, governance can sign `--all
 | Revocations, then freezes and rotations, then the resumption | No withdrawn authority pays |
 | No suspension | The frozen wallet pays |
 | Governance does not [sign the generation](governance-signs-the-generation.md) | The lost grant, or a rehearsal's resumption, is replayed |
-| Freezes before revocations | The revoked authority unfreezes |
+| An unfreeze executes during the suspension | The revoked authority undoes a freeze of the backup |
 | No freeze after a failed rotation | A thief rotates the replaced key first, and pays after the resumption |
 
 The last row is a limit of every ledger rule: the restored state authorizes one key, and the owner and the thief both have it. The suspension gives the compliance authority time to freeze that wallet, and does not

@@ -57,8 +57,11 @@ bool awaits_resumed_payments(const Operation& operation) {
   return visit_operation(
       operation, [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return true; },
       []<ReservationKind Kind>(const Kind&) { return OneOf<Kind, Reserve, ExpireReservation>; },
-      []<ControlKind Kind>(const Kind&) { return OneOf<Kind, RequestRecovery, CompleteRecovery>; },
-      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
+      [](const OneOf<RequestRecovery, CompleteRecovery> auto&) { return true; },
+      [](const OneOf<CancelRecovery, SetSigners, OpenRecoverableAccount> auto&) { return false; },
+      [](const SetRecovery& change) { return change.policy.has_value(); },
+      [](const SetFrozen& freezing) { return !freezing.is_frozen; },
+      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
                      StartGeneration> auto&) { return false; },
       [](const IdMaintenance auto&) { return false; });
 }

@@ -30,7 +30,8 @@ void apply_generation_start(Registry& registry, const GenerationStart& start, co
 void revert_generation_start(Registry& registry, bool were_payments_suspended);
 
 /// Returns true if `operation` is skipped while payments are suspended. Everything that withdraws authority executes,
-/// and so do captures and voids, which resolvers repeat before anything expires.
+/// and so do captures and voids, which resolvers repeat before anything expires. An unfreeze or a new recovery account
+/// does not: it would outlast the repeated revocation of its sender's role or key.
 bool awaits_resumed_payments(const Operation& operation);
 
 /// Returns the lowest id from `first_account` on, other than the sender's, that `transaction` affects if it applies, or
