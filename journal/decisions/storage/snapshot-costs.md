@@ -44,6 +44,7 @@ With 4 producers on three cores, 1.5 million wallets and 15,000 random keys a se
 
 By calculation, a write now takes 9 to 11 s at 400 MB/s and a cycle 36 to 44 s, so the oldest snapshot has 7 to 8 million transfers, and the mean one about 4.5 million.
 Snapshots then take about 90 MB/s of the disk, instead of 30. Their effect on the p99 was not measured.
+On 16 hosts a cycle took 55 to 100 s instead: see [catching up under load](catch-up-under-load.md).
 
 ## What still stands in the way
 

@@ -30,8 +30,9 @@ void BlockFetcher::update(Height executed_height, Height accepted_height,
                           const std::optional<BlockKey>& missing_manifest) {
   accepted_height_ = accepted_height;
   std::set<BlockKey> needed = repairs_;
-  const Height last_height = std::min(tree_.get_tip().height, executed_height + (is_throttled_ ? 1 : download_window));
+  const Height last_height = std::min(tree_.get_tip().height, executed_height + download_window);
   for (Height height = executed_height + 1; height <= last_height; ++height) {
+    if (is_throttled_ && height > std::max(executed_height + 1, stored_height_)) break;
     if (!has_data(tree_.get_key(height))) needed.insert(tree_.get_key(height));
   }
   for (const BlockKey& key : fork_blocks_) {

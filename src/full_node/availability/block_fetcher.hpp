@@ -35,7 +35,7 @@ class BlockFetcher {
   /// Timeouts grow with them, because a request for data that is queued on congested links would add to the congestion.
   /// See journal/decisions/ordering/data-path.md.
   void set_link_delays(Duration round_trip, Duration queue_delay);
-  /// While throttled, only one block of the chain is fetched at a time.
+  /// While throttled, only one block of the chain is fetched from other holders at a time.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   /// Returns true if the block is being fetched from other holders, because the local disk lacks an intact copy.
   bool is_fetching_remotely(const BlockKey& key) const;

@@ -8,6 +8,8 @@ constexpr uint64_t parallel_entry_count_min = 32768;
 constexpr size_t chunk_count_per_thread = 4;
 /// The entries of this many pages fit in the CPU cache.
 constexpr size_t verified_batch_size = 32;
+/// Pages are scattered over their files, and one read at a time yields about 12 MB/s.
+constexpr size_t prefetched_bucket_count = 512;
 
 Result<IdEntries> read_bucket_entries(const IdBucket& bucket) try {
   return bucket.read_uncached_entries();
@@ -110,9 +112,23 @@ Result<std::pair<AccountId, IdBucketPtr>> SnapshotBucketReader::read_bucket() {
   });
 }
 
+void SnapshotBucketReader::prefetch_pages() {
+  const std::deque<StoredBucket>& decoded = buckets_.get_decoded_buckets();
+  for (; prefetched_count_ < std::min(decoded.size(), prefetched_bucket_count); ++prefetched_count_) {
+    if (!decoded[prefetched_count_].page) continue;
+    // read_entries() reports an invalid bucket when it reaches it.
+    if (const auto bucket = loader_.load_bucket(decoded[prefetched_count_])) {
+      const IdPage page = (*bucket)->get_page();
+      page.file->start_read(page.offset, page.entry_count);
+    }
+  }
+}
+
 Result<BucketEntries> SnapshotBucketReader::read_entries() {
   Result<StoredBucket> stored = buckets_.read_bucket();
   PROOFLEDGER_RETURN_IF_ERROR(stored);
+  if (prefetched_count_ != 0) --prefetched_count_;
+  prefetch_pages();
   const AccountId account_id = stored->account_id;
   if (!stored->page) {
     PROOFLEDGER_RETURN_IF_ERROR(validate_bucket_entries(stored->buffer));

@@ -20,6 +20,8 @@ class StoredBucketReader {
 
   bool is_at_end() const { return missing_entry_count_ == 0 && buckets_.empty(); }
   Result<StoredBucket> read_bucket();
+  /// Returns the buckets that read_bucket() returns next without a read of the file.
+  const std::deque<StoredBucket>& get_decoded_buckets() const { return buckets_; }
   /// Returns the buckets of each of the next 1 to `count_max` chunks, which `workers` decode. It must not follow
   /// read_bucket().
   Result<std::vector<std::vector<StoredBucket>>> read_chunks(size_t count_max, WorkerPool& workers);
@@ -40,14 +42,18 @@ class SnapshotBucketReader {
   bool is_at_end() const { return buckets_.is_at_end(); }
   /// Returns the account and the next bucket. It reads no page.
   Result<std::pair<AccountId, IdBucketPtr>> read_bucket();
-  /// Returns the entries of the next bucket.
+  /// Returns the entries of the next bucket, and starts the reads of the following pages.
   Result<BucketEntries> read_entries();
 
  private:
   SnapshotBucketReader(SnapshotReader& reader, BucketLoader loader) : buckets_(reader), loader_(std::move(loader)) {}
 
+  void prefetch_pages();
+
   StoredBucketReader buckets_;
   BucketLoader loader_;
+  /// The number of leading decoded buckets that prefetch_pages() has visited.
+  size_t prefetched_count_ = 0;
 };
 
 struct IdReadOptions {

@@ -247,7 +247,10 @@ void Sequencer::update_tip() {
 
 void Sequencer::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
-  batch_prefetcher_.update(context_.pipeline.get_id_store(), holder_context_.peers.get_count());
+  // The pages of live batches would evict those of the replayed blocks, and be evicted before their use.
+  if (!replica_.is_replaying()) {
+    batch_prefetcher_.update(context_.pipeline.get_id_store(), holder_context_.peers.get_count());
+  }
   fetcher_.set_link_delays(delay_meter_.get_usual_round_trip(), delay_meter_.get_usual_queue_delay());
   const std::optional<Height> timely_height = find_timely_height();
   const Height bounded_height = check_finality_bounds().accepted_height;

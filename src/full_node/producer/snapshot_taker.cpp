@@ -12,7 +12,12 @@ constexpr uint32_t chunk_account_count = 16384;
 constexpr uint64_t id_chunk_size = uint64_t{1} << 20;
 /// Between the starts of two chunks. It limits a snapshot to about 400 MB/s.
 constexpr Duration chunk_interval = 2500us;
-/// Between the end of a chunk and the next one, once the block log has been behind.
+/// A step has one chunk for each interval since the last step, up to this many. With one chunk for each turn of the
+/// protocol thread, a busy holder would write for minutes.
+constexpr int64_t step_chunk_count_max = 16;
+/// One slow sync of the block log then slows only a small part of a snapshot, and a slow disk soon all of it.
+constexpr Duration first_contention_timeout = 500ms;
+/// Between the end of a chunk and the next one, while the disk is contended.
 constexpr Duration contended_pause_duration = 4ms;
 /// While this many executed blocks are not durable, a chunk waits, but no longer than the maximum. A snapshot would
 /// otherwise take most of a saturated disk. See journal/decisions/ordering/admission.md.
@@ -24,8 +29,9 @@ constexpr int64_t replayed_interval_count = 3;
 /// A derived interval elapses at no more than 200,000 transactions a second. A higher rate would otherwise make all
 /// holders write at the same time, and take disk bandwidth just when the block log needs it.
 constexpr Duration transaction_duration_min = 5us;
-/// On a slow disk, snapshots would otherwise follow each other directly.
-constexpr int pause_to_duration_ratio = 3;
+/// The pause after a snapshot lasts as long as its write, of which the time with a contended disk counts this many
+/// times.
+constexpr int contended_pause_factor = 3;
 constexpr Duration pause_duration_max = 80s;
 /// A write blocks the loading of a newer snapshot, which a replaying producer chooses once it has heard from its peers.
 constexpr Duration initial_pause_duration = 1s;
@@ -101,7 +107,9 @@ void SnapshotTaker::start_snapshot(Height height) {
   current_ = SnapshotInfo{height, executor.begin_snapshot()};
   if (executor.get_finalized_registry().sequence != 0) current_->registry = executor.get_finalized_registry();
   written_count_ = 0;
-  is_disk_contended_ = is_cancelled_ = false;
+  is_cancelled_ = false;
+  contention_end_time_ = TimePoint::min();
+  contention_timeout_ = contended_duration_ = {};
   status_ = {};
   dependencies_.pipeline.pin_finalized_ids([this](std::optional<PinnedIds> pinned) {
     if (pinned) {
@@ -145,12 +153,15 @@ void SnapshotTaker::open_writer() {
         writer_ = SnapshotWriter::create(file_system, get_snapshot_path(directory, info.height), info, page_files);
         return {};
       },
-      [this] { write_next_chunk(); });
+      [this] {
+        step_time_ = dependencies_.runtime.scheduler.get_time();
+        write_next_chunk();
+      });
 }
 
-void SnapshotTaker::write_id_buckets() {
-  run_chunk_step([this, syncs_chunk = is_disk_contended_] {
-    const std::vector<StoredBucket> buckets = id_flush_->write_buckets(id_chunk_size);
+void SnapshotTaker::write_id_buckets(uint32_t chunk_count) {
+  run_chunk_step(chunk_count, [this, chunk_count, syncs_chunk = is_disk_contended()] {
+    const std::vector<StoredBucket> buckets = id_flush_->write_buckets(chunk_count * id_chunk_size);
     has_unwritten_ids_ = !buckets.empty();
     for (const StoredBucket& bucket : buckets) writer_->append_id_bucket(bucket);
     if (syncs_chunk) {
@@ -178,31 +189,52 @@ void SnapshotTaker::commit_snapshot() {
 void SnapshotTaker::write_next_chunk(Duration waited_duration) {
   if (written_count_ == current_->account_count) return commit_snapshot();
   if (is_cancelled_ && status_) {
-    return run_chunk_step([] { return Status(make_error("snapshot_obsolete", "a newer snapshot is being loaded")); });
+    return run_chunk_step(1,
+                          [] { return Status(make_error("snapshot_obsolete", "a newer snapshot is being loaded")); });
   }
   if (!is_cancelled_ && waited_duration < chunk_wait_max &&
       dependencies_.pipeline.get_executed_height() >= dependencies_.get_durable_height() + undurable_block_count_min) {
-    is_disk_contended_ = true;
+    record_contention();
     return dependencies_.runtime.scheduler.schedule(
         contended_pause_duration, [=, this] { write_next_chunk(waited_duration + contended_pause_duration); });
   }
-  if (has_unwritten_ids_) return write_id_buckets();
-  // The accounts are copied even after a failure, because only the last copy unpins the state.
-  AccountChunkReader read_chunk = dependencies_.pipeline.get_executor().copy_snapshot_accounts(chunk_account_count);
-  written_count_ += std::min(chunk_account_count, current_->account_count - written_count_);
-  run_chunk_step([this, read_chunk = std::move(read_chunk), syncs_chunk = is_disk_contended_] {
-    writer_->append_accounts(read_chunk());
+  const int64_t due_count = (dependencies_.runtime.scheduler.get_time() - step_time_) / chunk_interval;
+  const auto chunk_count =
+      static_cast<uint32_t>(is_disk_contended() ? 1 : std::clamp<int64_t>(due_count, 1, step_chunk_count_max));
+  if (has_unwritten_ids_) return write_id_buckets(chunk_count);
+  write_accounts(chunk_count);
+}
+
+void SnapshotTaker::record_contention() {
+  const TimePoint now = dependencies_.runtime.scheduler.get_time();
+  if (!is_disk_contended()) contention_timeout_ = std::max(first_contention_timeout, 2 * contention_timeout_);
+  contended_duration_ += now + contention_timeout_ - std::max(now, contention_end_time_);
+  contention_end_time_ = now + contention_timeout_;
+}
+
+// The accounts are copied even after a failure, because only the last copy unpins the state.
+void SnapshotTaker::write_accounts(uint32_t chunk_count) {
+  std::vector<AccountChunkReader> readers;
+  while (readers.size() < chunk_count && written_count_ < current_->account_count) {
+    readers.push_back(dependencies_.pipeline.get_executor().copy_snapshot_accounts(chunk_account_count));
+    written_count_ += std::min(chunk_account_count, current_->account_count - written_count_);
+  }
+  run_chunk_step(chunk_count, [this, readers = std::move(readers), syncs_chunk = is_disk_contended()] {
+    for (const AccountChunkReader& read_chunk : readers) writer_->append_accounts(read_chunk());
     if (syncs_chunk) writer_->sync();
     return Status();
   });
 }
 
-void SnapshotTaker::run_chunk_step(std::function<Status()> step) {
+void SnapshotTaker::run_chunk_step(uint32_t chunk_count, std::function<Status()> step) {
   Scheduler& scheduler = dependencies_.runtime.scheduler;
-  run_step(std::move(step), [this, &scheduler, next_time = scheduler.get_time() + chunk_interval] {
-    Duration delay = is_disk_contended_ ? contended_pause_duration : next_time - scheduler.get_time();
-    if (is_cancelled_) delay = 0s;
-    scheduler.schedule(std::max<Duration>(delay, 0s), [this] { write_next_chunk(); });
+  step_time_ = scheduler.get_time();
+  run_step(std::move(step), [this, &scheduler, next_time = step_time_ + (chunk_count * chunk_interval)] {
+    const Duration delay = is_disk_contended() ? contended_pause_duration : next_time - scheduler.get_time();
+    if (is_cancelled_ || delay <= 0s) return write_next_chunk();
+    // The pause earns no chunks, so a step shrinks to one chunk while the writes keep up.
+    step_time_ += delay;
+    scheduler.schedule(delay, [this] { write_next_chunk(); });
   });
 }
 
@@ -235,7 +267,9 @@ void SnapshotTaker::finish_snapshot() {
   next_request_time_ = dependencies_.runtime.scheduler.get_time() + request_interval_min;
   if (dependencies_.interval_transactions == 0) {
     const TimePoint now = dependencies_.runtime.scheduler.get_time();
-    next_start_time_ = now + std::min<Duration>(pause_to_duration_ratio * (now - start_time_), pause_duration_max);
+    const Duration duration = now - start_time_;
+    const Duration pause = duration + ((contended_pause_factor - 1) * std::min(contended_duration_, duration));
+    next_start_time_ = now + std::min(pause, pause_duration_max);
   }
   if (!status_) {
     ++skipped_count_;

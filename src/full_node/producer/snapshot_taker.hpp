@@ -46,14 +46,18 @@ class SnapshotTaker {
   void draw_interval();
   void start_snapshot(Height height);
   void open_writer();
-  void write_id_buckets();
+  void write_id_buckets(uint32_t chunk_count);
+  void write_accounts(uint32_t chunk_count);
   void commit_snapshot();
   /// `waited_duration` is how long the chunk has yielded to the block log.
   void write_next_chunk(Duration waited_duration = {});
   /// Runs `step` on queue_ unless an earlier one has failed, and then `on_done`.
   void run_step(std::function<Status()> step, Callback on_done);
   /// Like run_step(), and then continues with the next chunk.
-  void run_chunk_step(std::function<Status()> step);
+  void run_chunk_step(uint32_t chunk_count, std::function<Status()> step);
+  bool is_disk_contended() const { return dependencies_.runtime.scheduler.get_time() < contention_end_time_; }
+  /// Extends the contention, or starts one that lasts twice as long as the previous one.
+  void record_contention();
   void finish_snapshot();
 
   Dependencies dependencies_;
@@ -70,8 +74,13 @@ class SnapshotTaker {
   /// The indexed height after the flush that precedes the current snapshot.
   Height indexed_height_ = 0;
   uint32_t written_count_ = 0;
-  /// Once a chunk has waited, each is synced, so that the block log never waits for more than one.
-  bool is_disk_contended_ = false;
+  /// After a chunk has waited, each is synced until this time, so that the block log never waits for more than one.
+  TimePoint contention_end_time_ = TimePoint::min();
+  /// For how long the last wait extends the contention, and the sum of all contentions of the current snapshot.
+  Duration contention_timeout_{};
+  Duration contended_duration_{};
+  /// When the last step of chunks was submitted, or the writer was opened.
+  TimePoint step_time_;
   bool is_cancelled_ = false;
   /// Used only by jobs of queue_.
   std::unique_ptr<SnapshotWriter> writer_;

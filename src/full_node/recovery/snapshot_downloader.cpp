@@ -15,6 +15,8 @@ constexpr Duration rate_sample_duration = 5s;
 constexpr Duration forecast_duration_max = std::chrono::hours(24 * 365);
 /// Leaves space for a chunk and for the blocks that arrive meanwhile.
 constexpr uint64_t available_size_min = uint64_t{128} << 20;
+/// A node halts with less free space.
+constexpr uint64_t halt_size = uint64_t{16} << 20;
 /// Covers an account without signers. Signers, like nonce data and ids, count against the allowance, so that a lying
 /// holder cannot claim their maximum for every account in a file that is loaded before it is verified.
 constexpr uint64_t account_base_size = 256;
@@ -205,11 +207,15 @@ uint64_t SnapshotDownloader::Download::get_missing_size() const {
 
 Result<uint64_t> SnapshotDownloader::write_chunk(Download& download, const SnapshotChunk& chunk) const try {
   if (!download.writer) PROOFLEDGER_RETURN_IF_ERROR(open_writer(download, chunk.info));
-  // A lying holder can raise the limit. Its file must not fill the disk.
-  if (download.request.oversized_download_count != 0 &&
-      context_.holder.runtime.file_system.get_available_size(context_.snapshot_directory) < available_size_min) {
+  // Neither the blocks that arrive meanwhile nor a lying holder, which can raise the limit, may fill the disk. A small
+  // snapshot keeps half of the reserve of check_snapshot_space().
+  const uint64_t reserved_size =
+      download.request.oversized_download_count != 0
+          ? available_size_min
+          : std::min<uint64_t>(available_size_min, halt_size + (download.account_count * encode(Account()).size() / 4));
+  if (context_.holder.runtime.file_system.get_available_size(context_.snapshot_directory) < reserved_size) {
     return make_error("disk_space_low", "{} has less than {} bytes available", context_.snapshot_directory.string(),
-                      available_size_min);
+                      reserved_size);
   }
   if (!chunk.id_buckets.empty()) {
     if (!download.ids) return make_error("snapshot_invalid", "chunk {} has undeclared ids", chunk.chunk_index);

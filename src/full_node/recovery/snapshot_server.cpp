@@ -5,10 +5,14 @@
 namespace proofledger {
 namespace {
 
-/// How often a full queue is checked. The queued bytes last this long on a link of 8 Gbit/s.
+/// How often a full queue is checked, unless the protocol thread is busy.
 constexpr Duration poll_interval = 1ms;
-/// Live batches share the connection, and wait behind at most this many bytes and one chunk.
-constexpr size_t queued_size_max = size_t{1} << 20;
+/// Live batches for the receiver share the connection, and wait behind at most this many bytes and one chunk. They last
+/// for 10 ms, a long event of the protocol thread, at 400 MB/s.
+constexpr size_t queued_size_max = size_t{4} << 20;
+/// Keeps the reading thread busy during such an event. It bounds both the submitted reads and a transfer's unsent
+/// chunks.
+constexpr uint32_t read_ahead_chunk_count = 8;
 /// A download resumes after an outage of up to this duration.
 constexpr Duration idle_timeout = 60s;
 constexpr Duration expiry_interval = 5s;
@@ -66,23 +70,30 @@ void SnapshotServer::schedule_expiry() {
 }
 
 void SnapshotServer::take_turn() {
-  const uint32_t previous_index = last_peer_index_;
-  for (uint32_t step = 1; step <= context_.holder.peers.get_count(); ++step) {
-    const uint32_t peer_index = (previous_index + step) % context_.holder.peers.get_count();
+  for (uint32_t peer_index = 0; peer_index < context_.holder.peers.get_count(); ++peer_index) {
     const TransferPtr& transfer = transfers_[peer_index];
-    if (!transfer || transfer->is_finished) continue;
-    if (send_kept_chunks(peer_index, *transfer)) {
-      if (!is_reading_ && !transfer->is_fully_read &&
-          transfer->next_chunk_index < transfer->request.chunk_index_limit) {
-        read_next_chunk(peer_index, transfer);
-      }
-    } else if (!std::exchange(is_turn_scheduled_, true)) {
-      context_.holder.runtime.scheduler.schedule(poll_interval, [this] {
-        is_turn_scheduled_ = false;
-        take_turn();
-      });
+    if (!transfer || transfer->is_finished || send_kept_chunks(peer_index, *transfer)) continue;
+    if (std::exchange(is_turn_scheduled_, true)) continue;
+    context_.holder.runtime.scheduler.schedule(poll_interval, [this] {
+      is_turn_scheduled_ = false;
+      take_turn();
+    });
+  }
+  while (read_job_count_ < read_ahead_chunk_count && submit_next_read()) continue;
+}
+
+bool SnapshotServer::submit_next_read() {
+  for (uint32_t step = 1; step <= context_.holder.peers.get_count(); ++step) {
+    const uint32_t peer_index = (last_peer_index_ + step) % context_.holder.peers.get_count();
+    const TransferPtr& transfer = transfers_[peer_index];
+    if (transfer && !transfer->is_finished && !transfer->is_fully_read &&
+        transfer->submitted_chunk_count <
+            std::min(transfer->request.chunk_index_limit, transfer->next_chunk_index + read_ahead_chunk_count)) {
+      read_next_chunk(peer_index, transfer);
+      return true;
     }
   }
+  return false;
 }
 
 bool SnapshotServer::send_kept_chunks(uint32_t peer_index, Transfer& transfer) const {
@@ -98,15 +109,20 @@ bool SnapshotServer::send_kept_chunks(uint32_t peer_index, Transfer& transfer) c
 }
 
 void SnapshotServer::read_next_chunk(uint32_t peer_index, const TransferPtr& transfer) {
-  is_reading_ = transfer->has_reader = true;
+  ++read_job_count_;
   last_peer_index_ = peer_index;
   const SnapshotChunk chunk{.transfer_id = transfer->request.transfer_id,
-                            .chunk_index = transfer->get_read_chunk_count()};
+                            .chunk_index = transfer->submitted_chunk_count++};
   run_job(
       queue_,
-      [this, transfer, chunk, height = transfer->request.height] { return read_chunk(*transfer, height, chunk); },
+      [this, transfer, chunk, height = transfer->request.height]() -> Result<SharedBytes> {
+        if (transfer->has_failed) return nullptr;
+        auto message = read_chunk(*transfer, height, chunk);
+        transfer->has_failed = !message;
+        return message;
+      },
       [this, peer_index, transfer](const Result<SharedBytes>& message) {
-        is_reading_ = false;
+        --read_job_count_;
         if (!message) {
           report_page_failure(*transfer);
           finish_transfer(transfer);
@@ -166,7 +182,7 @@ void SnapshotServer::report_page_failure(const Transfer& transfer) const {
 
 void SnapshotServer::finish_transfer(const TransferPtr& transfer) {
   transfer->kept_chunks.clear();
-  if (std::exchange(transfer->is_finished, true) || !transfer->has_reader) return;
+  if (std::exchange(transfer->is_finished, true) || transfer->submitted_chunk_count == 0) return;
   // Closing a pruned file frees its blocks, which takes too long for the protocol thread.
   queue_.submit(
       [transfer] {

@@ -22,13 +22,15 @@ class SnapshotServer {
     std::deque<SharedBytes> kept_chunks;
     /// The transfer ends at this time unless another request arrives.
     TimePoint deadline;
-    bool has_reader = false;
+    /// The chunks whose read has been submitted.
+    uint64_t submitted_chunk_count = 0;
     bool is_fully_read = false;
     bool is_finished = false;
     // Used only by jobs of queue_.
     std::optional<SnapshotReader> reader;
     std::shared_ptr<IdPageDirectory> page_directory;
     std::optional<SnapshotBucketReader> bucket_reader;
+    bool has_failed = false;
 
     uint64_t get_read_chunk_count() const { return request.received_chunk_count + kept_chunks.size(); }
   };
@@ -38,6 +40,8 @@ class SnapshotServer {
   void take_turn();
   /// Sends the kept chunks that are requested. Returns false if the link's queue is full.
   bool send_kept_chunks(uint32_t peer_index, Transfer& transfer) const;
+  /// Submits one read for the next holder that needs one. Returns false if none does.
+  bool submit_next_read();
   void read_next_chunk(uint32_t peer_index, const TransferPtr& transfer);
   /// Returns null after the last chunk. Blocking.
   Result<SharedBytes> read_chunk(Transfer& transfer, Height height, SnapshotChunk chunk) const;
@@ -54,7 +58,8 @@ class SnapshotServer {
   uint32_t last_peer_index_ = 0;
   bool is_turn_scheduled_ = false;
   bool is_expiry_scheduled_ = false;
-  bool is_reading_ = false;
+  /// The submitted reads of all transfers.
+  uint32_t read_job_count_ = 0;
 };
 
 }  // namespace proofledger

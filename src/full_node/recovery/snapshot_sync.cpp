@@ -1,5 +1,7 @@
 #include "recovery/snapshot_sync.hpp"
 
+#include <ranges>
+
 #include "history/snapshot_quarantine.hpp"
 #include "ids/id_page_file.hpp"
 
@@ -165,6 +167,9 @@ void SnapshotSync::update() {
   if (!is_replaying || !context_.pipeline.has_state()) replay_meter_.reset();
   if (is_replaying && context_.pipeline.has_state())
     replay_meter_.record_height(context_.holder.get_time(), executed_height);
+  if (std::exchange(observed_height_, executed_height) != executed_height || !is_replaying) {
+    progress_time_ = context_.holder.get_time();
+  }
   downloader_.update();
   check_download();
   id_repair_.update();
@@ -178,9 +183,6 @@ void SnapshotSync::update() {
   if (has_failed_state) return replace_failed_state();
   if (!context_.pipeline.has_state()) return download_genesis_accounts();
   if (const auto height = find_height_to_check(); height && !is_writing) return start_snapshot_check(*height);
-  if (std::exchange(observed_height_, executed_height) != executed_height || !is_replaying) {
-    progress_time_ = context_.holder.get_time();
-  }
   if (!is_replaying) {
     link_doubling_count_ = 0;
     slow_indexes_.clear();
@@ -197,42 +199,63 @@ void SnapshotSync::update() {
   if (candidate) evaluate_candidate(*candidate);
 }
 
-// A download is taken to last as long as a load, which reads the same bytes. Replay continues meanwhile, and
-// check_download() corrects a wrong guess.
+// The first download is taken to last twice as long as a load, because it reads and writes the same bytes. Replay
+// continues meanwhile, and check_download() corrects a wrong guess.
+Duration SnapshotSync::estimate_download_duration() const {
+  if (download_durations_.empty()) return 2 * context_.host.get_load_duration();
+  const Duration duration = std::ranges::min(std::views::values(download_durations_));
+  return has_measured_link() ? duration : std::min(duration, assumed_download_duration);
+}
+
 bool SnapshotSync::is_replay_slower(Height height) const {
-  return replay_meter_.estimate_duration(height) > (2 * context_.host.get_load_duration()) + download_overhead;
+  return replay_meter_.estimate_duration(height) >
+         estimate_download_duration() + context_.host.get_load_duration() + download_overhead;
+}
+
+bool SnapshotSync::is_replay_faster(Height height, Duration download_duration) const {
+  const auto duration = replay_meter_.estimate_duration(height);
+  return duration && !is_replay_stalled() && *duration < download_duration + context_.host.get_load_duration();
 }
 
 void SnapshotSync::check_download() {
   const SnapshotDownloader::Request* request = downloader_.get_request();
   if (request == nullptr) return;
   const Height height = request->header.height;
-  if (const auto duration = replay_meter_.estimate_duration(height);
-      skip_cause_ == SkipCause::slow_replay && duration && *duration < context_.host.get_load_duration()) {
+  if (skip_cause_ == SkipCause::slow_replay && is_replay_faster(height, 0s)) {
     return downloader_.cancel_download(
         make_error("snapshot_obsolete", "replay reaches height {} sooner than a load", height));
   }
   const auto forecast = downloader_.get_forecast();
   if (!forecast) return;
-  // Once more holders have been slow than can be faulty, the own link is the cause.
-  const bool tries_more = download_durations_.size() <= (context_.holder.peers.get_count() - 1) / 3;
-  for (const uint32_t index : context_.list_sources()) {
+  const bool is_replaced = has_faster_source(*request, *forecast);
+  if (!is_replaced && !is_replay_faster(height, forecast->remaining_duration)) return;
+  download_durations_[request->peer_index] = forecast->total_duration;
+  const std::string message = fmt::format("it would take {} s more", forecast->remaining_duration / 1s);
+  downloader_.cancel_download(is_replaced ? make_error("source_too_slow", "{}", message)
+                                          : make_error("snapshot_obsolete", "{}", message));
+}
+
+bool SnapshotSync::has_faster_source(const SnapshotDownloader::Request& request,
+                                     const SnapshotDownloader::Forecast& forecast) const {
+  return std::ranges::any_of(context_.list_sources(), [&](uint32_t index) {
     const auto known = download_durations_.find(index);
     const Height offered_height = context_.holder.peers.get_status(index).snapshot_height;
-    if (index == request->peer_index || (known == download_durations_.end() && !tries_more) ||
-        (height != 0 && !can_skip_to(offered_height, context_.host.get_certified_height()))) {
-      continue;
+    if (index == request.peer_index || (known == download_durations_.end() && has_measured_link()) ||
+        (request.header.height != 0 && !can_skip_to(offered_height, context_.host.get_certified_height()))) {
+      return false;
     }
     const Duration other_duration = known == download_durations_.end() ? assumed_download_duration : known->second;
-    if (forecast->total_duration <= 2 * other_duration || forecast->remaining_duration <= other_duration / 4) continue;
-    download_durations_[request->peer_index] = forecast->total_duration;
-    return downloader_.cancel_download(
-        make_error("source_too_slow", "it would take {} s more", forecast->remaining_duration / 1s));
-  }
+    return forecast.total_duration > 2 * other_duration && forecast.remaining_duration > other_duration / 4;
+  });
 }
 
 bool SnapshotSync::needs_bandwidth() const {
   const auto forecast = downloader_.get_forecast();
+  if (const SnapshotDownloader::Request* request = downloader_.get_request();
+      request != nullptr && !forecast && is_replay_faster(request->header.height, assumed_download_duration)) {
+    return false;
+  }
+  // check_download() has ended a download whose forecast is later than that of the replay.
   return is_active_ && (link_doubling_count_ != 0 || !slow_indexes_.empty() ||
                         (forecast && forecast->total_duration > assumed_download_duration));
 }
@@ -296,10 +319,27 @@ std::optional<SnapshotSync::Candidate> SnapshotSync::find_candidate(Height final
     if (unreadable_heights_.contains(height)) continue;
     if (!rejected_heights_.contains(height) && can_skip_to(height, final_height)) return Candidate{height};
   }
+  const std::optional<Candidate> best = find_remote_candidate(final_height, /*is_domain_only=*/false);
+  if (!best || !context_.holder.is_member()) return best;
+  // A download inside the failure domain is faster, which is worth twice the replay after it.
+  const std::optional<Candidate> local = find_remote_candidate(final_height, /*is_domain_only=*/true);
+  const bool is_local_better = local && failure_counts_[*local->peer_index] == failure_counts_[*best->peer_index] &&
+                               final_height - local->height <= 2 * (final_height - best->height);
+  return is_local_better ? local : best;
+}
+
+std::optional<SnapshotSync::Candidate> SnapshotSync::find_remote_candidate(Height final_height,
+                                                                           bool is_domain_only) const {
+  const auto get_domain = [&](uint32_t index) { return context_.get_holder(index).failure_domain; };
   std::optional<Candidate> best;
   for (uint32_t index = 0; index < context_.holder.peers.get_count(); ++index) {
     const Height height = context_.holder.peers.get_status(index).snapshot_height;
     if (!context_.is_source(index) || !can_skip_to(height, final_height)) continue;
+    if (is_domain_only && get_domain(index) != get_domain(context_.holder.self_index)) continue;
+    // Once a download has been measured, the number of missing blocks no longer justifies another.
+    if (!download_durations_.empty() && !is_replay_stalled() && !is_replay_slower(height)) continue;
+    const auto known = download_durations_.find(index);
+    if (known != download_durations_.end() && is_replay_faster(height, known->second)) continue;
     if (height <= replayed_height_ && (height <= short_replay_height_ || !is_replay_slower(height))) continue;
     // The fewest failures, and then the highest snapshot.
     if (!best ||
@@ -372,10 +412,17 @@ SnapshotSync::SkipCause SnapshotSync::find_skip_cause(Height first_height, Heigh
 void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& header) {
   const std::string peer_name = format_node_id(make_producer_id(peer_index));
   context_.holder.runtime.logger.info("downloading the snapshot of height {} from {}", header.height, peer_name);
-  const auto on_done = [this, peer_index, header, peer_name](const Status& status) {
-    if (status) return load_snapshot({header.height, peer_index}, header);
+  const auto on_done = [this, peer_index, header, peer_name,
+                        start_time = context_.holder.get_time()](const Status& status) {
+    if (status) {
+      download_durations_[peer_index] = context_.holder.get_time() - start_time;
+      return load_snapshot({header.height, peer_index}, header);
+    }
     const auto& [code, message] = status.error();
-    if (code == "snapshot_obsolete") return finish_attempt(0s);
+    if (code == "snapshot_obsolete") {
+      context_.holder.runtime.logger.info("replaying instead of the download from {}: {}", peer_name, message);
+      return finish_attempt(0s);
+    }
     context_.holder.runtime.logger.warn("the download of a snapshot from {} ended: {}", peer_name, message);
     ++failed_count_;
     if (code == "timeout") record_timeout(peer_index);
@@ -426,6 +473,9 @@ void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& 
       context_.ban_peer(*candidate.peer_index, status.error().message);
     }
     replayed_height_ = short_replay_height_ = 0;
+    // The loaded height was not replayed.
+    replay_meter_.reset();
+    progress_time_ = context_.holder.get_time();
     finish_attempt(0s);
   });
 }

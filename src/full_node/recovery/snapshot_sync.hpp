@@ -21,7 +21,8 @@ class SnapshotSync {
   void update();
   /// Returns true while this object may use the snapshot directory.
   bool is_active() const { return is_active_; }
-  /// Returns true during a download that is slow, or follows a timeout, so that replay should leave it the link.
+  /// Returns true during a download that is slow, or follows a timeout, so that replay should leave it the link. It is
+  /// false if replay is expected to end first.
   bool needs_bandwidth() const;
   /// Returns the height of the newest readable local snapshot that is not above the finalized height, or 0.
   Height get_served_height() const;
@@ -51,6 +52,14 @@ class SnapshotSync {
   void refresh_local_heights();
   /// Ends a download that replay or another holder would beat.
   void check_download();
+  /// Returns true if another holder should replace the source of `request`.
+  bool has_faster_source(const SnapshotDownloader::Request& request,
+                         const SnapshotDownloader::Forecast& forecast) const;
+  /// Returns true if more holders have been measured than can be faulty, so that the own link limits a download.
+  bool has_measured_link() const { return download_durations_.size() > (context_.holder.peers.get_count() - 1) / 3; }
+  Duration estimate_download_duration() const;
+  /// Returns true if replay makes progress, and is measured to reach `height` within `download_duration` and a load.
+  bool is_replay_faster(Height height, Duration download_duration) const;
   /// Returns true if the measured replay up to `height` takes longer than a download and a load.
   bool is_replay_slower(Height height) const;
   std::optional<Height> find_height_to_check() const;
@@ -73,6 +82,8 @@ class SnapshotSync {
   bool is_replay_stalled() const;
   bool can_skip_to(Height height, Height final_height) const;
   std::optional<Candidate> find_candidate(Height final_height) const;
+  /// Returns the best snapshot of the other holders, or with `is_domain_only` of those in the own failure domain.
+  std::optional<Candidate> find_remote_candidate(Height final_height, bool is_domain_only) const;
   void evaluate_candidate(const Candidate& candidate);
   /// For the blocks in (`first_height`, `last_height`]. A missing header counts as enough missing blocks. Blocking.
   SkipCause find_skip_cause(Height first_height, Height last_height, const SkipLimits& limits) const;
@@ -115,7 +126,7 @@ class SnapshotSync {
   /// How often the timeout of a chunk is doubled for all holders, and those that have missed the resulting timeout.
   uint32_t link_doubling_count_ = 0;
   std::set<uint32_t> slow_indexes_;
-  /// By holder, the forecast duration of the last download that another holder replaced.
+  /// By holder, the duration of its last download in this replay, or the forecast if that was abandoned.
   std::map<uint32_t, Duration> download_durations_;
   bool is_active_ = false;
   TimePoint next_attempt_time_ = TimePoint::min();

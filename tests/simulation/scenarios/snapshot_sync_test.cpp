@@ -397,6 +397,61 @@ TEST_F(SlowSnapshotTest, PowerLossAfterAnyChunkLeavesNoUnusableFile) {
               testing::ElementsAre(testing::EndsWith(".snapshot")));
 }
 
+TEST_F(SlowSnapshotTest, BlocksOfTheDownloadAreReplayedWithoutAnotherDownload) {
+  std::set<uint64_t> transfer_ids;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (message.channel != Channel::snapshot) return;
+    if (const auto request = decode_alternative<RecoveryMessage, SnapshotRequest>(*message.bytes))
+      transfer_ids.insert(request->transfer_id);
+  });
+  target->restart();
+  cluster.start_load();
+  wait_for_download_end();
+  cluster.wait_until("the producer serves", [&] { return target->get_status().is_serving(); });
+  EXPECT_THAT(transfer_ids, testing::SizeIs(1));
+}
+
+TEST_F(SlowSnapshotTest, DownloadEndsBeforeTheDiskIsFull) {
+  constexpr uint64_t capacity = uint64_t{1} << 30;
+  SimulatedFileSystem& disk = target->host.get_file_system();
+  disk.set_capacity(capacity);
+  target->restart();
+  cluster.wait_until("two chunks have arrived", [&] { return get_downloaded_size() >= 2 * transfer_chunk_size; });
+  disk.set_capacity(capacity - disk.get_available_size("/data") + (uint64_t{22} << 20));
+  wait_for_download_end();
+  EXPECT_EQ(count_failures(), 1);
+  EXPECT_THAT(disk.list_directory("/data/snapshots"), testing::IsEmpty());
+}
+
+TEST(SnapshotSourceTest, SourceIsInTheOwnFailureDomain) {
+  ClusterOptions options = make_sync_options();
+  options.chain.producer_count = 8;
+  options.settings.producer.snapshot_interval_transactions = 1000;
+  options.settings.producer.snapshot_sync_transactions_min = 1;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load();
+  cluster.run_for(10s);
+  ClusterMember& target = get_follower(cluster, 2);
+  // All snapshots are then old, so their heights matter little.
+  for (uint32_t offset = 0; offset < 8; ++offset) {
+    get_follower(cluster, offset).host.settings.adjust_job_duration = [](std::string_view name, Duration duration) {
+      return name == "snapshot" ? Duration(60s) : duration;
+    };
+  }
+  cluster.run_for(5s);
+  const auto get_domain = [&](NodeId id) { return cluster.get_chain().membership.producers[id.index].failure_domain; };
+  std::set<uint32_t> source_domains;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (message.channel == Channel::snapshot && has_alternative_tag<RecoveryMessage, SnapshotRequest>(*message.bytes))
+      source_domains.insert(get_domain(message.receiver.get_id()));
+  });
+  target.restore_disk({});
+  target.restart();
+  cluster.wait_until("a download starts", [&] { return !source_domains.empty(); });
+  EXPECT_THAT(source_domains, testing::ElementsAre(get_domain(target.get_id())));
+}
+
 TEST_F(SlowSnapshotTest, SourceThatTricklesIsReplaced) {
   // Each chunk arrives before its timeout.
   sources[0]->host.settings.adjust_job_duration = [delay = std::make_shared<Duration>(700ms)](
