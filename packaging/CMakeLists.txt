@@ -60,7 +60,8 @@ install(DIRECTORY ${client_module_directories} DESTINATION include/proofledger C
   FILES_MATCHING PATTERN *.hpp)
 install(FILES ../examples/CMakeLists.txt ../examples/send_payment.cpp
   DESTINATION share/doc/libproofledger-dev/examples COMPONENT development)
-write_basic_package_version_file(proofledger-config-version.cmake COMPATIBILITY SameMinorVersion)
+# A project that requests an earlier release, as the example does, finds this one too.
+write_basic_package_version_file(proofledger-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES proofledger-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/proofledger-config-version.cmake
   DESTINATION ${library_directory}/cmake/proofledger COMPONENT development)
 install(EXPORT proofledger-targets NAMESPACE proofledger::
