@@ -7,8 +7,8 @@ import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { hashHeader } from "../../src/format/chain.js";
-import { encodeValue } from "../../src/format/codec.js";
-import { hashForSigning } from "../../src/format/hash.js";
+import { encodeValue, uint64 } from "../../src/format/codec.js";
+import { hashBytes, hashForSigning } from "../../src/format/hash.js";
 import { membershipDeltaCodec } from "../../src/format/membership.js";
 import { readKeyFile, type UnsignedTransaction, Verifier } from "../../src/index.js";
 import { Cluster, proofledgerPath, waitUntil } from "../support/cluster.js";
@@ -22,7 +22,10 @@ async function removeValidator(cluster: Cluster, index: number, aggregators: unk
     "delta",
   );
   const governanceKey = await readKeyFile(join(cluster.directory, "governance.key"));
-  const claim = hashForSigning("governance", cluster.createClient().chainId, encodeValue(membershipDeltaCodec, delta));
+  let claim = hashForSigning("governance", cluster.createClient().chainId, encodeValue(membershipDeltaCodec, delta));
+  const generation = (await cluster.createClient().getRegistry()).generations.at(-1)?.number;
+  if (generation !== undefined)
+    claim = Buffer.from(hashBytes("generation claim", Buffer.concat([encodeValue(uint64, generation), claim])), "hex");
   const signature = Buffer.from(await governanceKey.sign(claim, {} as UnsignedTransaction)).toString("hex");
   const operation = {
     kind: "change_membership" as const,
