@@ -60,3 +60,81 @@ kept the load average between 23 and 58; version 0.2.1 paid 126,000 to 148,000 r
 | 15,000 rows | 0.41 to 0.48 s | |
 | 1 million rows | 70,000 to 100,000 rows/s in at most 330 MiB | 81,000 to 117,000 rows/s |
 | The same rows again, already paid, as a dry run | 3.2 s | |
+
+## Execution and commitment of ids
+
+`ledger_benchmark`, before the [versions of id tries](../decisions/storage/id-trie-versions.md). Under rules version 3, with 1 million accounts, ids in memory and a load average of 50 to 70:
+
+| All transfers have | Execute | Commit | Witness bytes |
+|---|---|---|---|
+| Nonces, in either format | 145-187 ns | 0.60-0.72 µs | 590 |
+| Consecutive ids | 0.8-0.9 µs | 2.7-3.2 µs | 700 |
+| Random ids | 1.8-2.0 µs | 6.3-7.0 µs | 990 |
+
+## Pages of ids
+
+`id_store_benchmark --initial-count 20000000 --count 1000000 --buffer-mib 64 --evict`. Three runs at commit `556e7114`, on 32 shared cores at a load average of 26 to 37, with 946 MiB of pages:
+
+| For one payment | Value |
+|---|---|
+| Pages read | 0.96, in 9.8 to 12.4 µs |
+| Bytes written | 187 of pages, and 88 of snapshots |
+| Execution | 0.4 to 0.5 µs |
+| Commitment | 2.2 to 6.0 µs, on up to 8 threads |
+| Witness, which only one holder builds | 595 bytes, in 5.0 to 8.4 µs |
+
+So that disk limits a holder to 80,000 to 100,000 random keys a second on uncached pages.
+
+## Graceful restarts
+
+Restarting 4 leaders, 4 provers and 4 relays within 30 s at 20,000 transfers a second gave a p99 of
+0.79 to 0.84 s and a maximum of 1.01 s in three runs, with 32 validators on home links and the `dev` profile, on
+one 32-core machine at a load average of 51 to 70: `bench/failure_benchmark.py test_graceful_restarts` at commit `e183bf2`.
+
+## Exchanges
+
+`bench/exchange_benchmark.py --validators 7 --leg-rate RATE`, with and without exchanges. Both exceed the capacity. Everything ran on one 8-core AMD EPYC virtual machine with AVX-512 IFMA, at commit `1569b3f`,
+with a million wallets in one currency. Both audits passed.
+
+| Proof profile | Offered legs/s | Plain, legs/s | With exchanges, legs/s |
+|---|---|---|---|
+| `dev`, which charges for each leg | 80,000 for 15 s | 46,300, 46,800, 44,900 | 47,800, 49,500, 44,400 |
+| `--set proof_profile.transfer_cpu_us=1` | 450,000 for 10 s | 200,000, 190,000, 160,000 | 294,000, 243,000, 190,000 |
+
+## HTTP batches
+
+Batch submission finalizes 138,000 to 152,000 transfers a second, 89 to 94% of the binary protocol's rate on the same cluster. That is from three runs of `proofledger bench --rate 250000 --seconds 4 --protocol http` at commit `0bf8e21`, with 4 producers and
+1 million wallets on the same 32 AMD EPYC cores (AVX2).
+
+## Soak test
+
+`bench/soak.py --seconds 3600`. With `--rate 5000` at commit `78bfba6`, on
+one 8-core virtual machine, it passed, with 276 MiB for a producer in the second quarter and 288 MiB in the last.
+
+## Sharding
+
+Sixteen producers on 4-core virtual machines, in four sites 20 ms apart, stored 16 million transfers among 10 million wallets at 80,000/s.
+The audited run had the changes up to `79657e5`, the profile `dev` and 8 validators. `bench/history_cost.py` then measured the idle cluster, with all files in
+the page cache. Times are the range of three alternating runs. Bytes are the measured size of one copy times the number of copies.
+
+| Measure | Every block local | Sharded |
+|---|---|---|
+| Bytes for each old transfer on all 16 disks, of which index and headers take 303 | 2,085 | 1,306 |
+| Receipt over HTTPS, p50 and p99, ms | 5.9-6.3 and 12-13 | 10.1-11.2 and 15-22 |
+| Page of 1,000 outcomes, p50, ms | 9.8-9.9 | 13.5-15.2 |
+| Statement page of up to 100 entries, p50 and p99, ms | 27 and 53-59 | 31-34 and 81-89 |
+| From erasing a producer to `/readyz`, s | 32.9-34.4 | 34.5-36.0 |
+
+The sharded queries all start in a block that the producer lacks. Snapshots add a constant 1.3 GB to each disk. The chain had only four
+segments; on a longer one, the index waits for the shards, so an erased producer may lose more time.
+
+## Simulated degradation
+
+`degradation_tests`, before version 0.4.0.
+
+| The hardest cases in ms, with seed 1 | Gap | Slowest transfer |
+|---|---|---|
+| The leader's domain withholds, with the provers two-thirds busy | 539 | 1,755 |
+| The leader withholds, with a colluder in another domain | 645 | 1,658 |
+| The leader and its successor have half of their links | 476 | 1,487 |
+| Both run a tenth of the time | 508 | 1,417 |
