@@ -139,6 +139,37 @@ TEST_F(IdFlushTest, BucketsMatchTheirEntriesAfterBlocksOfAnySize) {
   expect_all_ids();
 }
 
+TEST_F(IdFlushTest, BatchedReadsMatchSingleOnesInPagesBasesAndDeltas) {
+  for (int round = 0; round < 40; ++round) {
+    ids.finalize_block(round % 10 == 0 ? 1000 : 1 + (ids.random() % 50));
+    if (round % 7 == 3) flush_store({.buffer_size_max = ids.random() % 40'000});
+    std::vector<AccountSlot> slots;
+    for (auto& [account_id, model] : ids.models) {
+      for (const IdSlot& slot : model.list_slots()) {
+        slots.push_back({account_id, slot});
+        slots.push_back({account_id + static_cast<AccountId>(ids.random() % 2), model.draw_change(ids.random).slot});
+      }
+    }
+    if (round % 2 == 0) std::ranges::shuffle(slots, ids.random);
+    const uint64_t read_count = ids.directory->get_read_count();
+    ids.store->prefetch_states(slots);
+    ASSERT_EQ(ids.directory->get_read_count(), read_count);
+    const std::vector<AttemptStates> states = ids.store->read_states(slots);
+    for (size_t index = 0; index < slots.size(); ++index)
+      ASSERT_EQ(states.at(index), read_id_states(ids.store->get_root(slots[index].account_id), slots[index].slot));
+  }
+}
+
+// The cache of this store holds nothing, so each look-up is a read.
+TEST_F(IdFlushTest, BatchedReadLooksUpAPageOnceForConsecutiveSlots) {
+  ids.finalize_block(2000);
+  flush_store();
+  const std::vector slots(IdTries::prefetch_count_max, AccountSlot{0, ids.models.at(0).list_slots().front()});
+  const uint64_t read_count = ids.directory->get_read_count();
+  ids.store->read_states(slots);
+  EXPECT_EQ(ids.directory->get_read_count(), read_count + 1);
+}
+
 TEST_F(IdFlushTest, LaterBlocksDoNotKeepWrittenStatesInMemory) {
   ids.finalize_block(5000);
   IdFlush flush = ids.start_flush();

@@ -65,6 +65,19 @@ std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Tr
   return reasons;
 }
 
+/// Call it before the state checks of each `index` in `elements`, whose transactions `get_transaction` returns. A
+/// single look-up of a random key misses the processor's cache about 20 times in a row.
+template <typename Elements, typename Projection>
+void prefetch_id_states(const IngressHost& host, const Elements& elements, size_t index, Projection get_transaction) {
+  constexpr size_t window_size = IdTries::prefetch_count_max;
+  if (index % window_size != 0 || index + 1 == elements.size()) return;
+  std::vector<AccountSlot> slots;
+  for (const size_t end = std::min(index + window_size, elements.size()); index < end; ++index) {
+    std::ranges::copy(list_id_slots({&std::invoke(get_transaction, elements[index]), 1}), std::back_inserter(slots));
+  }
+  if (!slots.empty()) host.get_id_store()->prefetch_states(slots);
+}
+
 }  // namespace
 
 Admission::Admission(const ClientService::Dependencies& dependencies, ClientSessions& sessions,
@@ -118,6 +131,7 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
   size_t available_count = get_lane_share(client);
   VerifiedBatch verified;
   for (size_t index = 0; index < hashes.size(); ++index) {
+    prefetch_id_states(host, request.transactions, index, std::identity());
     const Candidate candidate{request.transactions[index], hashes[index], request.reports_pending, is_state_confirmed,
                               now};
     if (!enqueue_candidate(client, candidate, usage_keys[index], available_count, verified)) {
@@ -478,6 +492,7 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
     delivery_.prefetch_key(get_transaction_key(batch.candidates[index].transaction));
   }
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
+    prefetch_id_states(host, batch.candidates, index, &Candidate::transaction);
     const Candidate& candidate = batch.candidates[index];
     if (!check_state(client, candidate, batch.refusal_reasons[index], is_ready)) continue;
     if (has_priority(candidate, now)) {

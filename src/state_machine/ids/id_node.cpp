@@ -38,7 +38,9 @@ boost::intrusive_ptr<const IdBucketBase> IdBucketBase::create(const IdPage& page
   auto* base = new (::operator new(sizeof(IdBucketBase) + entries.size_bytes()))
       IdBucketBase(page, static_cast<uint32_t>(entries.size()));
   std::uninitialized_copy_n(entries.data(), entries.size(), reinterpret_cast<IdEntry*>(base + 1));
-  return base;
+  // An atomic increment would wait for the stores to the new allocation, which miss the cache.
+  base->reference_count_.store(1, std::memory_order_relaxed);
+  return {base, /*add_ref=*/false};
 }
 
 void intrusive_ptr_release(const IdBucketBase* base) {
@@ -86,7 +88,8 @@ boost::intrusive_ptr<IdBucket> IdBucket::create(const IdNode& node, StorageView 
   bucket->delta_count_.store(static_cast<uint8_t>(storage.delta.size()), std::memory_order_relaxed);
   bucket->base_ = std::move(storage.base);
   std::uninitialized_copy_n(storage.delta.data(), storage.delta.size(), bucket->get_delta_data());
-  return bucket;
+  bucket->reference_count_.store(1, std::memory_order_relaxed);
+  return {bucket, /*add_ref=*/false};
 }
 
 IdBucketPtr IdBucket::create(const IdNode& node, const Storage& storage) {

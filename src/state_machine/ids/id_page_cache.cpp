@@ -1,5 +1,7 @@
 #include "ids/id_page_cache.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -15,10 +17,45 @@ uint64_t estimate_memory_size(const IdEntries& entries) {
 IdEntriesPtr IdPageCache::find_page(const Key& key) {
   const std::lock_guard lock(mutex_);
   const auto found = pages_.find(key);
-  if (found == pages_.end()) return nullptr;
-  CachedPage& page = found->second;
-  // Several stages read a page for one key. A move misses the processor's cache, so the newest quarter stays in order.
-  if (move_count_ - page.move_number > pages_.size() / 4) {
+  return found == pages_.end() ? nullptr : use_page(found->second);
+}
+
+void IdPageCache::find_pages(std::span<const Lookup> lookups) {
+  // A lock waits for all earlier loads, so none may be taken between the lookups. Ascending addresses avoid a deadlock.
+  std::vector<IdPageCache*> caches;
+  for (const Lookup& lookup : lookups) {
+    if (std::ranges::find(caches, lookup.cache) == caches.end()) caches.push_back(lookup.cache);
+  }
+  std::ranges::sort(caches);
+  std::vector<CachedPage*> pages(lookups.size());
+  std::vector<std::unique_lock<std::mutex>> locks;
+  locks.reserve(caches.size());
+  for (IdPageCache* cache : caches) locks.emplace_back(cache->mutex_);
+
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    auto& cached_pages = lookups[index].cache->pages_;
+    if (const auto found = cached_pages.find(lookups[index].key); found != cached_pages.end())
+      pages[index] = &found->second;
+  }
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (pages[index] == nullptr) continue;
+    prefetch_address(pages[index]->entries.get());
+    if (lookups[index].cache->needs_move(*pages[index])) prefetch_address(&*pages[index]->position);
+  }
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (pages[index] == nullptr || !lookups[index].cache->needs_move(*pages[index])) continue;
+    const std::list<Key>& keys = lookups[index].cache->keys_;
+    const auto position = pages[index]->position;
+    if (position != keys.begin()) prefetch_address(&*std::prev(position));
+    if (std::next(position) != keys.end()) prefetch_address(&*std::next(position));
+  }
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (pages[index] != nullptr) *lookups[index].result = lookups[index].cache->use_page(*pages[index]);
+  }
+}
+
+const IdEntriesPtr& IdPageCache::use_page(CachedPage& page) {
+  if (needs_move(page)) {
     keys_.splice(keys_.begin(), keys_, page.position);
     page.move_number = ++move_count_;
   }

@@ -15,10 +15,18 @@ class IdPageCache {
  public:
   using Key = std::pair<uint64_t, uint64_t>;
 
+  struct Lookup {
+    IdPageCache* cache = nullptr;
+    Key key;
+    IdEntriesPtr* result = nullptr;
+  };
+
   explicit IdPageCache(uint64_t size_max) : size_max_(size_max) {}
 
   /// Returns null if the page is not cached.
   IdEntriesPtr find_page(const Key& key);
+  /// Sets the result of each lookup whose page is cached. The processor's cache misses of all lookups overlap.
+  static void find_pages(std::span<const Lookup> lookups);
   void insert_page(const Key& key, IdEntriesPtr entries);
 
  private:
@@ -33,6 +41,11 @@ class IdPageCache {
   struct KeyHash {
     size_t operator()(const Key& key) const { return key.first + key.second; }
   };
+
+  /// Several stages read a page for one key. A move misses the processor's cache, so the newest quarter stays in order.
+  bool needs_move(const CachedPage& page) const { return move_count_ - page.move_number > pages_.size() / 4; }
+  /// Records a use of `page`, and returns its entries.
+  const IdEntriesPtr& use_page(CachedPage& page);
 
   uint64_t size_max_;
   std::mutex mutex_;

@@ -78,6 +78,9 @@ class IdPageFile {
 
   /// Returns null if the page is not cached.
   IdEntriesPtr find_cached_page(uint64_t offset) const { return get_cache(offset).find_page({number_, offset}); }
+  IdPageCache::Lookup create_lookup(uint64_t offset, IdEntriesPtr& result) const {
+    return {&get_cache(offset), {number_, offset}, &result};
+  }
   bool is_page_cached(uint64_t offset) const { return find_cached_page(offset) != nullptr; }
   /// Queues the read at the disk, so that one thread can keep many in flight.
   void start_read(uint64_t offset, size_t entry_count) const {

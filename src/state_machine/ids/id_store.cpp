@@ -1,9 +1,45 @@
 #include "ids/id_store.hpp"
 
 #include "base/prefetch.hpp"
+#include "ids/id_bucket_loader.hpp"
 #include "ids/id_page_file.hpp"
 
 namespace proofledger {
+namespace {
+
+/// Calls visit(offset, cursors, buckets) for consecutive parts of `slots`, with their cached pages. `mutex` guards
+/// `tries`.
+template <typename Visitor>
+void visit_loaded_buckets(const IdTries& tries, std::mutex& mutex, std::span<const AccountSlot> slots,
+                          const Visitor& visit) {
+  // The reads that one thread queues at the disk.
+  constexpr size_t window_size = IdTries::prefetch_count_max;
+  for (size_t offset = 0; offset < slots.size(); offset += window_size) {
+    const auto window = slots.subspan(offset, std::min(window_size, slots.size() - offset));
+    std::array<AccountId, window_size> account_ids{};
+    std::ranges::transform(window, account_ids.begin(), &AccountSlot::account_id);
+    std::array<IdPathCursor, window_size> cursors;
+    std::array<IdNodePtr, window_size> roots;
+    std::unique_lock lock(mutex);
+    tries.prefetch_roots(std::span(account_ids).first(window.size()));
+    for (size_t index = 0; index < window.size(); ++index) {
+      cursors[index] = {tries.get_root(account_ids[index]).get(), &window[index].slot};
+      if (cursors[index].node != nullptr) prefetch_bytes(cursors[index].node, sizeof(IdBranch));
+    }
+    // All threads contend for the reference count of a busy account's root, so a window takes it once.
+    for (size_t index = 0; index < window.size(); ++index) {
+      const auto previous_ids = std::span(account_ids).first(index);
+      if (std::ranges::find(previous_ids, account_ids[index]) == previous_ids.end()) roots[index] = cursors[index].node;
+    }
+    lock.unlock();
+    const auto paths = std::span(cursors).first(window.size());
+    descend_id_paths(paths, /*prefetches_siblings=*/false);
+    std::vector<LoadedIdBucket> buckets = load_id_buckets(paths);
+    visit(offset, paths, buckets);
+  }
+}
+
+}  // namespace
 
 const IdTries::Roots* IdTries::find_roots(AccountId account_id) const {
   const size_t chunk_index = account_id / chunk_account_count;
@@ -124,42 +160,25 @@ bool IdStore::are_pages_cached(std::span<const AccountSlot> slots) const {
 }
 
 void IdStore::prefetch_pages(std::span<const AccountSlot> slots) const try {
-  read_states(slots);
+  visit_loaded_buckets(tries_, mutex_, slots,
+                       [](size_t, const auto&, auto& buckets) { read_missing_id_pages(buckets); });
 } catch (const IdPageError&) {
   return;
 }
 
+void IdStore::prefetch_states(std::span<const AccountSlot> slots) const {
+  visit_loaded_buckets(tries_, mutex_, slots, [](size_t, const auto& cursors, const auto& buckets) {
+    std::array<AttemptStates, IdTries::prefetch_count_max> states;
+    find_id_states(buckets, cursors, states);
+  });
+}
+
 std::vector<AttemptStates> IdStore::read_states(std::span<const AccountSlot> slots) const {
-  // The reads that one thread queues at the disk.
-  constexpr size_t window_size = IdTries::prefetch_count_max;
-  std::vector<AttemptStates> states;
-  states.reserve(slots.size());
-  while (!slots.empty()) {
-    const auto window = slots.first(std::min(window_size, slots.size()));
-    slots = slots.subspan(window.size());
-    std::array<AccountId, window_size> account_ids{};
-    std::ranges::transform(window, account_ids.begin(), &AccountSlot::account_id);
-    std::array<IdPathCursor, window_size> cursors;
-    std::array<IdNodePtr, window_size> roots;
-    std::unique_lock lock(mutex_);
-    tries_.prefetch_roots(std::span(account_ids).first(window.size()));
-    for (size_t index = 0; index < window.size(); ++index) {
-      cursors[index] = {tries_.get_root(account_ids[index]).get(), &window[index].slot};
-      if (cursors[index].node != nullptr) prefetch_bytes(cursors[index].node, sizeof(IdBranch));
-    }
-    for (size_t index = 0; index < window.size(); ++index) roots[index] = cursors[index].node;
-    lock.unlock();
-    const auto paths = std::span(cursors).first(window.size());
-    descend_id_paths(paths, /*prefetches_siblings=*/false);
-    for (const IdPathCursor& path : paths) {
-      if (path.node == nullptr) continue;
-      const IdBucket::StorageView storage = get_bucket(*path.node)->get_storage_view();
-      const IdPage& page = storage.get_page();
-      if (page.file && !page.file->is_page_cached(page.offset)) page.file->start_read(page.offset, page.entry_count);
-    }
-    for (const IdPathCursor& path : paths)
-      states.push_back(path.node == nullptr ? AttemptStates() : get_bucket(*path.node)->read_states(*path.slot));
-  }
+  std::vector<AttemptStates> states(slots.size());
+  visit_loaded_buckets(tries_, mutex_, slots, [&](size_t offset, const auto& cursors, auto& buckets) {
+    read_missing_id_pages(buckets);
+    find_id_states(buckets, cursors, std::span(states).subspan(offset));
+  });
   return states;
 }
 

@@ -101,6 +101,8 @@ class IdStore {
   /// Loads the pages of `slots` into the cache, so that reading and setting their states does not block. Blocking.
   /// It stops at a failed read, after which has_failed() holds.
   void prefetch_pages(std::span<const AccountSlot> slots) const;
+  /// Loads what reading the states of `slots` needs into the processor's cache, with overlapping misses. Reads no page.
+  void prefetch_states(std::span<const AccountSlot> slots) const;
   /// Returns the states of each of `slots`, and leaves their pages in the cache. It keeps many reads in flight.
   /// Blocking. Throws IdPageError.
   std::vector<AttemptStates> read_states(std::span<const AccountSlot> slots) const;

@@ -56,6 +56,14 @@ bool descend_one_level(IdPathCursor& cursor) {
   return is_inside;
 }
 
+/// Calls `visit` once for consecutive `cursors` that have ended at the same bucket.
+void visit_cursor_buckets(std::span<const IdPathCursor> cursors, void (IdBucket::*visit)() const) {
+  for (const SharedIdNode* previous_node = nullptr; const IdPathCursor& cursor : cursors) {
+    if (cursor.node != nullptr && std::exchange(previous_node, cursor.node) != cursor.node)
+      (get_bucket(*cursor.node)->*visit)();
+  }
+}
+
 }  // namespace
 
 IdNode create_bucket_node(IdEntrySpan entries) {
@@ -87,15 +95,9 @@ void descend_id_paths(std::span<IdPathCursor> cursors, bool prefetches_siblings)
     prefetch_bytes(cursor.node, sizeof(IdBranch));
     moving_cursors.push_back(&cursor);
   }
-  std::vector<const IdBucket*> buckets;
-  buckets.reserve(moving_cursors.size());
   while (!moving_cursors.empty()) {
     std::erase_if(moving_cursors, [&](IdPathCursor* cursor) {
       const SharedIdNode& node = *cursor->node;
-      if (const IdBucket* bucket = get_bucket(node)) {
-        if (buckets.empty() || buckets.back() != bucket) buckets.emplace_back(bucket)->prefetch_base();
-        return true;
-      }
       if (!descend_one_level(*cursor)) return true;
       if (prefetches_siblings) {
         for (const IdNodePtr& child : get_branch(node)->children) prefetch_bytes(child.get(), sizeof(IdBranch));
@@ -105,7 +107,8 @@ void descend_id_paths(std::span<IdPathCursor> cursors, bool prefetches_siblings)
       return false;
     });
   }
-  for (const IdBucket* bucket : buckets) bucket->prefetch_entries();
+  // Its lock would make each prefetch of the descent wait for the previous one.
+  visit_cursor_buckets(cursors, &IdBucket::prefetch_base);
 }
 
 IdBucketPtr find_next_id_bucket(const IdNodePtr& root, const std::optional<IdSlot>& previous_bits) {
@@ -151,6 +154,7 @@ std::vector<PartialIdTrie> extract_id_paths(std::vector<IdPathRequest> requests,
       for (const IdSlot& slot : subtree.slots) cursors.push_back({subtree.node, &slot});
     }
     descend_id_paths(cursors, /*prefetches_siblings=*/true);
+    visit_cursor_buckets(cursors, &IdBucket::prefetch_entries);
     IdHashBatch batch;
     for (const ExtractedPart& subtree : subtrees) {
       extract_branches(subtree, 0, [&](const ExtractedPart& part) {

@@ -25,7 +25,7 @@ struct IdPathCursor {
   const IdSlot* slot = nullptr;
 };
 
-/// Moves each cursor to find_id_bucket() of its node, and starts to load that bucket's buffer. The cursors descend
+/// Moves each cursor to find_id_bucket() of its node, and starts to load that bucket's base. The cursors descend
 /// together, so that their cache misses overlap.
 void descend_id_paths(std::span<IdPathCursor> cursors, bool prefetches_siblings);
 

@@ -1,8 +1,7 @@
 #include "ids/id_trie_update.hpp"
 
 #include "base/prefetch.hpp"
-#include "ids/id_page_file.hpp"
-#include "ids/id_trie.hpp"
+#include "ids/id_bucket_loader.hpp"
 #include "ids/id_trie_tasks.hpp"
 
 namespace proofledger {
@@ -23,22 +22,57 @@ IdPrefix compute_segment_prefix(std::span<Segment> segments) {
   return segments.front().prefix.truncate_to_match(segments.back().prefix.bits);
 }
 
+/// Returns those of `entries` that belong to `segment`. The search stays in what prefetch_id_segments() has loaded.
+IdEntrySpan select_segment_entries(IdEntrySpan entries, const IdNode& segment) {
+  const auto begin = std::ranges::lower_bound(entries, segment.prefix.bits, SlotLess(), &IdEntry::slot);
+  const auto end = begin + std::min<ptrdiff_t>(segment.bucket_entry_count, entries.end() - begin);
+  return {begin, std::find_if(begin, end, [&](const IdEntry& entry) { return !segment.prefix.matches(entry.slot); })};
+}
+
+/// Sets pointers to nodes, and raises their reference counts only when it is destroyed. An atomic increment waits for
+/// all earlier stores, so between the stores to new nodes it would serialize their cache misses.
+class DeferredReferences {
+ public:
+  DeferredReferences() = default;
+  DeferredReferences(const DeferredReferences&) = delete;
+  DeferredReferences& operator=(const DeferredReferences&) = delete;
+  ~DeferredReferences() {
+    for (const SharedIdNode* node : nodes_) intrusive_ptr_add_ref(node);
+  }
+
+  void reserve_nodes(size_t node_count) { nodes_.reserve(node_count); }
+  /// `pointer` must keep its value, and `node` must exist, until this object is destroyed. `node` may be null.
+  void set_pointer(IdNodePtr& pointer, const SharedIdNode* node) {
+    if (node != nullptr) nodes_.push_back(node);
+    pointer.reset(node, /*add_ref=*/false);
+  }
+
+ private:
+  std::vector<const SharedIdNode*> nodes_;
+};
+
 /// Replaces a bucket by the nodes of its next version. It copies and hashes only the segments that change.
 class BucketUpdater {
  public:
-  explicit BucketUpdater(IdHashBatch& batch) : batch_(batch) {}
+  /// `loaded_buckets` are some of those that will be updated, in that order.
+  BucketUpdater(IdHashBatch& batch, std::span<LoadedIdBucket> loaded_buckets)
+      : batch_(batch), loaded_buckets_(loaded_buckets) {}
 
   /// `bucket` is null for an empty subtree.
   Operand update_bucket(const IdBucket* bucket, IdEntrySpan changes, IdNodePtr& new_node) {
-    old_bucket_ = bucket;
-    old_storage_ = bucket == nullptr ? IdBucket::StorageView() : bucket->get_storage_view();
-    page_entries_.reset();
+    if (!loaded_buckets_.empty() && loaded_buckets_.front().bucket == bucket) {
+      old_ = &loaded_buckets_.front();
+      loaded_buckets_ = loaded_buckets_.subspan(1);
+    } else {
+      other_bucket_ = LoadedIdBucket::create(bucket);
+      old_ = &other_bucket_;
+    }
     segments_.clear();
     changed_entries_.clear();
     append_segments(bucket == nullptr ? std::span<const IdNode>() : bucket->get_segments(), changes);
     buffer_.clear();
     delta_.clear();
-    append_merged_entries(old_storage_.delta, changes, delta_);
+    append_merged_entries(old_->storage.delta, changes, delta_);
     return build_nodes(segments_, new_node);
   }
 
@@ -50,11 +84,11 @@ class BucketUpdater {
 
   /// Returns the entries of the old page that belong to the old bucket and match `prefix`.
   IdEntrySpan read_page_entries(const IdPrefix& prefix) {
-    const IdPage& page = old_storage_.get_page();
-    if (!page.file) return {};
-    if (!page_entries_) page_entries_ = page.file->read_cached_page(page.offset, page.entry_count);
-    if (prefix.starts_with(old_bucket_->prefix)) return select_by_prefix<IdEntry>(*page_entries_, prefix);
-    return old_bucket_->prefix.starts_with(prefix) ? read_page_entries(old_bucket_->prefix) : IdEntrySpan();
+    const IdEntrySpan entries = old_->read_page_entries();
+    if (entries.empty()) return {};
+    const IdPrefix& old_prefix = old_->bucket->prefix;
+    if (prefix.starts_with(old_prefix)) return select_by_prefix(entries, prefix);
+    return old_prefix.starts_with(prefix) ? select_by_prefix(entries, old_prefix) : IdEntrySpan();
   }
 
   /// Appends the segments of the subtree that has `old_segments` and `changes`.
@@ -74,18 +108,18 @@ class BucketUpdater {
       if (old_segments.empty()) {
         changed_entries_.insert(changed_entries_.end(), changes.begin(), changes.end());
       } else {
-        append_changed_entries(old_segments.front().prefix, changes);
+        append_changed_entries(old_segments.front(), changes);
       }
       append_changed_segments(IdEntrySpan(changed_entries_).subspan(offset));
     }
   }
 
-  void append_changed_entries(const IdPrefix& prefix, IdEntrySpan changes) {
+  void append_changed_entries(const IdNode& segment, IdEntrySpan changes) {
     delta_.clear();
-    append_merged_entries(select_by_prefix(old_storage_.delta, prefix), changes, delta_);
+    append_merged_entries(select_segment_entries(old_->storage.delta, segment), changes, delta_);
     buffer_.clear();
-    append_merged_entries(select_by_prefix(old_storage_.get_base_entries(), prefix), delta_, buffer_);
-    append_merged_entries(read_page_entries(prefix), buffer_, changed_entries_);
+    append_merged_entries(select_segment_entries(old_->storage.get_base_entries(), segment), delta_, buffer_);
+    append_merged_entries(select_segment_entries(old_->read_page_entries(), segment), buffer_, changed_entries_);
   }
 
   /// `entries` are a subtree in `changed_entries_`.
@@ -120,11 +154,11 @@ class BucketUpdater {
 
   IdBucket::StorageView create_storage(const IdNode& node, bool is_split) {
     if (!is_split && delta_.size() <= IdBucket::get_delta_count_max(node.bucket_entry_count))
-      return {std::move(old_storage_.base), delta_};
-    if (buffer_.empty()) append_merged_entries(old_storage_.get_base_entries(), delta_, buffer_);
+      return {std::move(old_->storage.base), delta_};
+    if (buffer_.empty()) append_merged_entries(old_->storage.get_base_entries(), delta_, buffer_);
     static const IdPage no_page;
     const bool needs_page = !is_split || !read_page_entries(node.prefix).empty();
-    return IdBucket::StorageView::create(node.bucket_entry_count, needs_page ? old_storage_.get_page() : no_page,
+    return IdBucket::StorageView::create(node.bucket_entry_count, needs_page ? old_->storage.get_page() : no_page,
                                          select_by_prefix<IdEntry>(buffer_, node.prefix));
   }
 
@@ -145,10 +179,11 @@ class BucketUpdater {
   }
 
   IdHashBatch& batch_;
-  const IdBucket* old_bucket_ = nullptr;
-  IdBucket::StorageView old_storage_;
-  /// Null until they are needed.
-  IdEntriesPtr page_entries_;
+  /// Those that have not been updated yet.
+  std::span<LoadedIdBucket> loaded_buckets_;
+  /// The last updated bucket that was not among them.
+  LoadedIdBucket other_bucket_;
+  LoadedIdBucket* old_ = nullptr;
   /// Of the new version.
   std::vector<Segment> segments_;
   /// The entries of the segments that must be hashed.
@@ -160,11 +195,12 @@ class BucketUpdater {
 };
 
 /// Sets the new root to a branch without its hash, and returns it with the updates of its children.
-std::pair<IdBranch*, std::array<IdTrieUpdate, 2>> copy_branch(const IdBranch& old_branch, const IdTrieUpdate& update) {
+std::pair<IdBranch*, std::array<IdTrieUpdate, 2>> copy_branch(const IdBranch& old_branch, const IdTrieUpdate& update,
+                                                              DeferredReferences& references) {
   const IdEntrySpan entries = update.entries;
   auto* branch =
       new IdBranch(old_branch.prefix.truncate_to_match(entries.front().slot).truncate_to_match(entries.back().slot));
-  *update.new_root = branch;
+  references.set_pointer(*update.new_root, branch);
   std::array<const SharedIdNode*, 2> old_children{};
   if (branch->prefix.length == old_branch.prefix.length) {
     old_children = {old_branch.children[0].get(), old_branch.children[1].get()};
@@ -177,21 +213,24 @@ std::pair<IdBranch*, std::array<IdTrieUpdate, 2>> copy_branch(const IdBranch& ol
             {old_children[1], halves[1], &branch->children.back()}}}};
 }
 
-Operand update_node(const IdTrieUpdate& update, BucketUpdater& buckets, IdHashBatch& batch) {
+Operand update_node(const IdTrieUpdate& update, BucketUpdater& buckets, IdHashBatch& batch,
+                    DeferredReferences& references) {
   const SharedIdNode* node = update.old_root;
   if (update.entries.empty()) {
-    *update.new_root = node;
+    references.set_pointer(*update.new_root, node);
     return {&node->hash};
   }
   if (node == nullptr) return buckets.update_bucket(nullptr, update.entries, *update.new_root);
   if (const IdBucket* bucket = get_bucket(*node))
     return buckets.update_bucket(bucket, update.entries, *update.new_root);
-  const auto [branch, children] = copy_branch(*get_branch(*node), update);
-  return batch.add_branch(branch->prefix, update_node(children[0], buckets, batch),
-                          update_node(children[1], buckets, batch), branch->hash);
+  const auto [branch, children] = copy_branch(*get_branch(*node), update, references);
+  return batch.add_branch(branch->prefix, update_node(children[0], buckets, batch, references),
+                          update_node(children[1], buckets, batch, references), branch->hash);
 }
 
 void run_updates(std::span<const IdTrieUpdate> updates) {
+  // Two for each unshared level of a large trie.
+  constexpr size_t reference_count_per_slot = 16;
   std::vector<IdPathCursor> cursors;
   cursors.reserve(2 * id_task_slot_count_max);
   for (const IdTrieUpdate& update : updates) {
@@ -200,24 +239,28 @@ void run_updates(std::span<const IdTrieUpdate> updates) {
       cursors.push_back({update.old_root, &entry.slot});
   }
   descend_id_paths(cursors, /*prefetches_siblings=*/true);
+  std::vector<LoadedIdBucket> loaded_buckets = load_id_buckets(cursors);
+  prefetch_id_segments(loaded_buckets);
   IdHashBatch batch;
-  BucketUpdater buckets(batch);
-  for (const IdTrieUpdate& update : updates) update_node(update, buckets, batch);
+  BucketUpdater buckets(batch, loaded_buckets);
+  DeferredReferences references;
+  references.reserve_nodes(reference_count_per_slot * cursors.size());
+  for (const IdTrieUpdate& update : updates) update_node(update, buckets, batch, references);
   batch.compute_hashes();
 }
 
 /// Replaces the branches above the subtrees with few entries, and leaves those subtrees to `parts`. Appends the new
 /// branches to `branches`, children first.
 void split_update(const IdTrieUpdate& update, size_t task_size, std::vector<IdTrieUpdate>& parts,
-                  std::vector<IdBranch*>& branches) {
+                  std::vector<IdBranch*>& branches, DeferredReferences& references) {
   if (update.entries.empty()) {
     *update.new_root = update.old_root;
   } else if (update.entries.size() <= task_size || update.old_root == nullptr ||
              get_branch(*update.old_root) == nullptr) {
     parts.push_back(update);
   } else {
-    const auto [branch, children] = copy_branch(*get_branch(*update.old_root), update);
-    for (const IdTrieUpdate& child : children) split_update(child, task_size, parts, branches);
+    const auto [branch, children] = copy_branch(*get_branch(*update.old_root), update, references);
+    for (const IdTrieUpdate& child : children) split_update(child, task_size, parts, branches, references);
     branches.push_back(branch);
   }
 }
@@ -257,7 +300,8 @@ void add_id_entries(std::span<const IdTrieUpdate> updates, WorkerPool& workers) 
   size_t slot_count = 0;
   for (const IdTrieUpdate& update : updates) slot_count += update.entries.size();
   const size_t task_size = compute_id_task_size(slot_count);
-  for (const IdTrieUpdate& update : updates) split_update(update, task_size, parts, branches);
+  DeferredReferences references;
+  for (const IdTrieUpdate& update : updates) split_update(update, task_size, parts, branches, references);
   run_id_tasks(parts, workers, run_updates, task_size);
   for (IdBranch* branch : branches) hash_branch(*branch);
 }
