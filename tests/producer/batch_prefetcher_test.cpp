@@ -65,6 +65,27 @@ TEST_F(BatchPrefetcherTest, ReadsTheOldestPagesThatFitTheCacheOnce) {
   EXPECT_EQ(directory->get_read_count(), account_count);
 }
 
+TEST_F(BatchPrefetcherTest, PausesWhileNearlyAllPagesAreCached) {
+  pool.mark_executed(*create_block({}, 0, batches));
+  read_pages(0);
+  Transaction transaction = batches[0]->batch.transactions[0];
+  for (transaction.expiry_height = 1; transaction.expiry_height <= 200; ++transaction.expiry_height) {
+    const std::array cached_batches{hash_batch({.transactions = std::vector(window_size, transaction)})};
+    pool.add_batch(0, cached_batches[0]);
+    prefetcher.update(store, 1);
+    simulator.run_for(3ms);
+    pool.mark_executed(*create_block({}, 0, cached_batches));
+  }
+  pool.add_batch(0, hash_batch({.transactions = {batches[1]->batch.transactions[0], transaction}}));
+  run_prefetcher();
+  EXPECT_EQ(directory->get_read_count(), 1);
+
+  simulator.run_for(1s);
+  read_pages(2);
+  run_prefetcher();
+  EXPECT_EQ(directory->get_read_count(), 3);
+}
+
 TEST_F(BatchPrefetcherTest, IsIdleWhileNoPageIsRead) {
   run_prefetcher();
   EXPECT_EQ(directory->get_read_count(), 0);

@@ -13,6 +13,10 @@ constexpr size_t job_transaction_count_min = 256;
 constexpr uint64_t cache_size_per_transaction = 16384;
 /// While all pages are cached, a prefetch would only cost CPU time.
 constexpr Duration idle_timeout = 1s;
+/// Likewise, it pauses if a sample of this many transactions caused few reads. A block then waits about 0.25 us for
+/// each of its transactions, on a disk that reads a page in 8.
+constexpr uint64_t sample_transaction_count_min = 8192;
+constexpr uint64_t transactions_per_read_max = 32;
 /// Bounds the protocol thread's scans of the pool.
 constexpr Duration update_interval = 2ms;
 
@@ -25,7 +29,12 @@ void BatchPrefetcher::update(const std::shared_ptr<const IdStore>& store, uint32
   if (const uint64_t count = directory.get_read_count(); std::exchange(read_count_, count) != count) read_time_ = now;
   const uint64_t pooled_count = pool_.get_transaction_count();
   if (now > read_time_ + idle_timeout || now < next_update_time_ || pooled_count == 0) return;
+  if (end_sample_without_reads()) {
+    next_update_time_ = now + idle_timeout;
+    return;
+  }
   next_update_time_ = now + update_interval;
+  if (sample_transaction_count_ == 0) sample_start_read_count_ = read_count_;
 
   std::erase_if(prefetched_hashes_, [this](const Hash& hash) { return pool_.find_batch(hash) == nullptr; });
   const uint64_t window_size = directory.get_cache_size() / cache_size_per_transaction;
@@ -36,6 +45,7 @@ void BatchPrefetcher::update(const std::shared_ptr<const IdStore>& store, uint32
     for (BatchPtr& batch : pool_.get_oldest_batches(index, lane_window_size)) {
       if (!prefetched_hashes_.insert(batch->hash).second) continue;
       weight += batch->weight;
+      sample_transaction_count_ += batch->weight;
       batches.push_back(std::move(batch));
       if (weight < job_transaction_count_min) continue;
       submit_job(store, std::exchange(batches, {}));
@@ -43,6 +53,12 @@ void BatchPrefetcher::update(const std::shared_ptr<const IdStore>& store, uint32
     }
   }
   if (!batches.empty()) submit_job(store, std::move(batches));
+}
+
+bool BatchPrefetcher::end_sample_without_reads() {
+  if (sample_transaction_count_ < sample_transaction_count_min) return false;
+  return read_count_ - sample_start_read_count_ <
+         std::exchange(sample_transaction_count_, 0) / transactions_per_read_max;
 }
 
 void BatchPrefetcher::submit_job(const std::shared_ptr<const IdStore>& store, std::vector<BatchPtr> batches) {

@@ -17,6 +17,8 @@ class BatchPrefetcher {
   void update(const std::shared_ptr<const IdStore>& store, uint32_t lane_count);
 
  private:
+  /// Ends the sample once it is large enough. Returns true if it has, and nearly all of its pages were cached.
+  bool end_sample_without_reads();
   void submit_job(const std::shared_ptr<const IdStore>& store, std::vector<BatchPtr> batches);
 
   Scheduler& scheduler_;
@@ -30,6 +32,9 @@ class BatchPrefetcher {
   /// IdPageDirectory::get_read_count(), and when it last changed.
   uint64_t read_count_ = 0;
   TimePoint read_time_ = TimePoint::min();
+  /// The prefetched transactions since `read_count_` was `sample_start_read_count_`.
+  uint64_t sample_transaction_count_ = 0;
+  uint64_t sample_start_read_count_ = 0;
   TimePoint next_update_time_ = TimePoint::min();
 };
 
