@@ -17,7 +17,11 @@ class SparseArray {
   const Value* find_value(uint32_t index) const { return has_value(index) ? &values_[get_offset(index)] : nullptr; }
   /// Inserts a default value if it is absent.
   Value& get_or_insert_value(uint32_t index) {
-    if (!has_value(index)) values_.emplace(values_.begin() + get_offset(index));
+    if (!has_value(index)) {
+      // A table has millions of arrays, and doubling would leave a quarter of their memory unused.
+      if (values_.size() == values_.capacity()) values_.reserve(values_.size() + 1 + (values_.size() / 8));
+      values_.emplace(values_.begin() + get_offset(index));
+    }
     index_bits_ |= uint64_t{1} << index;
     return values_[get_offset(index)];
   }

@@ -15,6 +15,8 @@ class SectionTable {
   /// Must precede set_sections() for accounts below `account_count`.
   void reserve_accounts(size_t account_count);
   void set_sections(AccountId account_id, const AccountSections& sections);
+  /// Starts to load the chunks of `account_ids`, which must have been reserved.
+  void prefetch_accounts(std::span<const AccountId> account_ids) const;
   /// Returns null if the account has no section.
   const Hash* find_hash(AccountId account_id) const;
   /// Returns true if no account has been reserved.

@@ -14,6 +14,7 @@ constexpr size_t bucket_account_count = size_t{1} << bucket_level;
 /// Batches fill the SIMD slots at every level, and are small enough to be prefetched while the previous one is hashed.
 constexpr size_t bucket_batch_size = 16;
 constexpr size_t node_batch_size = 32;
+constexpr size_t section_batch_size = 32;
 /// Fewer buckets and sections take about 0.1 ms, so other threads would gain less than their wake-up costs.
 constexpr size_t parallel_size_min = 512;
 /// A task has enough buckets and sections to fill the SIMD lanes, and otherwise at most this part of an update.
@@ -206,7 +207,13 @@ void StateTree::split_subtree(const DirtySubtree& subtree, size_t size_max, std:
 }
 
 void StateTree::update_subtree(const DirtySubtree& subtree) {
-  for (const AccountId account_id : subtree.section_accounts) update_sections(account_id);
+  for (size_t offset = 0; offset < subtree.section_accounts.size(); offset += section_batch_size) {
+    const auto batch = get_batch(subtree.section_accounts, offset, section_batch_size);
+    for (const size_t account_id : batch)
+      store_.prefetch_accounts(account_id, std::min<size_t>(account_id + 1, store_.get_account_count()));
+    sections_.prefetch_accounts(batch);
+    for (const AccountId account_id : batch) update_sections(account_id);
+  }
   update_buckets(subtree.buckets);
   std::vector indexes(subtree.buckets.begin(), subtree.buckets.end());
   update_ancestors(indexes, bucket_level, subtree.position.level);
