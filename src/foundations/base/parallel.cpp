@@ -6,12 +6,15 @@
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <chrono>
 #include <latch>
 #include <thread>
 #include <utility>
 
 namespace proofledger {
 namespace {
+
+constexpr std::chrono::nanoseconds poll_time_max = std::chrono::milliseconds(1);
 
 /// Outlives its call if a worker starts late. That worker finds no task left, and so never uses `run_task`.
 struct TaskSet {
@@ -27,6 +30,14 @@ struct TaskSet {
       }
       remaining.count_down();
     }
+  }
+
+  /// Polls for at most `poll_time` before it sleeps. A thread that sleeps gives up its core, and on a busy or virtual
+  /// host, getting one back takes longer than the last tasks do.
+  void wait_for_tasks(std::chrono::nanoseconds poll_time) {
+    const auto deadline = std::chrono::steady_clock::now() + poll_time;
+    while (!remaining.try_wait() && std::chrono::steady_clock::now() < deadline) continue;
+    remaining.wait();
   }
 
   size_t task_count;
@@ -53,8 +64,10 @@ void WorkerPool::run_tasks(size_t task_count, const std::function<void(size_t)>&
     if (!threads_) threads_ = std::make_unique<Threads>(worker_count_);
     boost::asio::post(*threads_, [tasks] { tasks->run_available_tasks(); });
   }
+  const auto start_time = std::chrono::steady_clock::now();
   tasks->run_available_tasks();
-  tasks->remaining.wait();
+  // The other threads' last tasks should take no longer than this thread's share did.
+  tasks->wait_for_tasks(std::min(std::chrono::steady_clock::now() - start_time, poll_time_max));
   if (tasks->exception) std::rethrow_exception(std::exchange(tasks->exception, nullptr));
 }
 
