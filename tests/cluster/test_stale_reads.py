@@ -3,6 +3,7 @@
 import hashlib
 import json
 import shutil
+import tomllib
 from pathlib import Path
 
 from harness import (DEFAULT_BALANCE, ClusterTestCase, Command, flip_bit, format_payment_path, run_command,
@@ -88,6 +89,17 @@ class HaltedReadTest(ClusterTestCase):
         self.assert_only_stale_requests_are_answered("producer-0")
         self.assert_only_stale_requests_are_answered("replica-0")
         self.assert_stale_commands_work()
+
+    def test_only_holder_gives_a_statement_if_it_is_named_alone(self):
+        cluster = self.cluster
+        cluster.stop()
+        cluster.restart_node("producer-1")
+        self.wait_for_payment("producer-1")
+        key = run_command("key", "show", cluster.directory / "keys/producer-1.key")["public_key"]
+        address = tomllib.loads(Path(cluster.get_node("producer-1")["config_file"]).read_text())["listen_address"]
+        statement = cluster.run_command("wallet", "statement", wallet=1, through=self.height, allow_stale=True,
+                                        replicas=f"{key}@{address}")
+        self.assertEqual((statement["closing_balance"], statement["possibly_stale"]), ("999999.00", True))
 
     def test_holders_that_restart_during_the_halt_answer_and_erased_ones_do_not_hide_the_state(self):
         cluster = self.cluster
