@@ -126,9 +126,9 @@ TEST_F(ReplayBesideSnapshotsTest, LongReplayOfStoredBlocksIsSkippedWithASnapshot
   const uint64_t skippable_block_count =
       cluster.get_leader().get_number("snapshot_height") - target.get_number("snapshot_height");
   ASSERT_GT(skippable_block_count, 300);
-  // The replay then takes several seconds, in which the peers offer their snapshots.
+  // The replay then takes about two seconds, in which the peers offer their snapshots.
   target.host.settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
-    return queue_name == "block-read" ? Duration(20ms) : duration;
+    return queue_name == "block-read" ? Duration(7ms) : duration;
   };
   target.restart();
   cluster.wait_until("the producer serves", [&] { return target.get_status().is_serving(); });
