@@ -1,6 +1,7 @@
 #include "history/snapshot_ids.hpp"
 #include "simulation/scenarios/history_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -242,23 +243,31 @@ class PageReadLimitTest : public PagedIdsTest {
   }
 };
 
-TEST_F(PagedIdsTest, AdmissionFollowsTheMeasuredRateOfPageReads) {
-  constexpr int64_t read_rate = 1000;
-  stop_load();
-  Simulator& simulator = cluster.get_simulator();
-  for (uint32_t index = 0; index < 4; ++index) {
-    ClusterMember& holder = cluster.get_member(make_producer_id(index));
-    // Without a cache, every stage reads the page again. Only the read before execution counts.
-    holder.host.settings.adjust_job_duration = [&, idle_time = TimePoint(),
-                                                read_count = holder.get_number("id_page_reads_total")](
-                                                   std::string_view queue_name, Duration duration) mutable {
-      const uint64_t previous_count = std::exchange(read_count, holder.get_number("id_page_reads_total"));
-      if (queue_name != "id-prefetch") return duration;
-      idle_time = std::max(idle_time, simulator.get_time()) +
-                  Duration(1s) * static_cast<int64_t>(read_count - previous_count) / read_rate;
-      return std::chrono::duration_cast<Duration>(idle_time - simulator.get_time());
-    };
+/// Each holder's disk reads `read_rate` pages a second.
+class SlowPageDiskTest : public PagedIdsTest {
+ protected:
+  static constexpr int64_t read_rate = 1000;
+
+  SlowPageDiskTest() {
+    stop_load();
+    Simulator& simulator = cluster.get_simulator();
+    for (uint32_t index = 0; index < 4; ++index) {
+      ClusterMember& holder = cluster.get_member(make_producer_id(index));
+      // Without a cache, every stage reads the page again. Only the read before execution counts.
+      holder.host.settings.adjust_job_duration = [&, idle_time = TimePoint(),
+                                                  read_count = holder.get_number("id_page_reads_total")](
+                                                     std::string_view queue_name, Duration duration) mutable {
+        const uint64_t previous_count = std::exchange(read_count, holder.get_number("id_page_reads_total"));
+        if (queue_name != "id-prefetch") return duration;
+        idle_time = std::max(idle_time, simulator.get_time()) +
+                    Duration(1s) * static_cast<int64_t>(read_count - previous_count) / read_rate;
+        return std::chrono::duration_cast<Duration>(idle_time - simulator.get_time());
+      };
+    }
   }
+};
+
+TEST_F(SlowPageDiskTest, AdmissionFollowsTheMeasuredRateOfPageReads) {
   Workload& workload = cluster.get_workload();
   const uint64_t refusal_count = workload.count_refusals(RefusalReason::overloaded);
   const View view = cluster.get_view();
@@ -273,6 +282,18 @@ TEST_F(PagedIdsTest, AdmissionFollowsTheMeasuredRateOfPageReads) {
   EXPECT_GT(workload.count_refusals(RefusalReason::overloaded), refusal_count);
   EXPECT_EQ(cluster.get_view(), view);
   for (const Submission* payment : light_payments) EXPECT_LE(payment->latency / 1ms, 1000);
+}
+
+TEST_F(SlowPageDiskTest, BurstOfUncachedKeysDoesNotDelayALightSender) {
+  Workload& workload = cluster.get_workload();
+  for (uint32_t index = 0; index < 10 * read_rate; ++index) {
+    workload.submit_payment(treasury, fmt::format("{}/new", index), {1, 1});
+    if (index % 100 == 0) cluster.run_for(1ms);
+  }
+  const Submission& light_payment = workload.submit_payment(treasury + 1, "light", {1, 1});
+  cluster.finish();
+  expect_known_failure("the credits admit a burst of keys before they have measured the disks",
+                       [&] { EXPECT_LE(light_payment.latency / 1ms, 1000); });
 }
 
 class LaggingFollowersTest : public LoadedClusterTest {
