@@ -7,7 +7,7 @@ if(PROOFLEDGER_GIT_URL)
   FetchContent_Declare(proofledger GIT_REPOSITORY ${PROOFLEDGER_GIT_URL} GIT_TAG main)
   FetchContent_MakeAvailable(proofledger)
 elseif(PROJECT_IS_TOP_LEVEL)
-  find_package(proofledger 0.4 REQUIRED)
+  find_package(proofledger 0.3 REQUIRED)
 endif()
 
 add_executable(send_payment_example send_payment.cpp)
