@@ -41,6 +41,19 @@ After a power loss of 8 s with a capacity of 1.75 times the peak, the first wind
 
 Real processes ran once, without a baseline: four producers on three shared cores, 20,000 random keys a second for 12 s, with evicted pages. It refused 10,567 heavy transfers and no light one, at a light p99 of 901 ms, without a view change. The audit passed.
 
+## The drain's goodput
+
+`CommitOverloadTest` measured 3,768 a second in the drain with equal hosts, against a limit of 3,800. No capacity was lost: from the end of the overload to the last receipt of its excess, 7.25 s later, the rate was about 3,990.
+The receipts of a vote round arrive together, up to 1,200 at once, and moving one end of the window by up to 275 ms gave 3,768 to 3,858. The test now averages the count over 500 ms around each end, which gives 3,878 to 3,900 for the same moves.
+
+| Step | Drain with `PROOFLEDGER_SIMULATOR_SEED` 1 to 6, between two instants | Averaged |
+|---|---|---|
+| 0% | 3,768; 3,929; 3,935; 3,931; 4,077; 3,916 | 3,899; 3,950; 3,893; 3,943; 4,021; 3,974 |
+| 10% | 3,923; 4,371; 4,163; 3,851; 3,658; 3,990 | 3,944; 4,342; 4,219; 3,824; 3,608; 4,029 |
+
+A wrong guess: the heaviest sender's windows take 1.3 s to grow after the overload, but the queue covers that. Faster growth raised the resends by 7 to 23%, and moved the drain by -49 to +119 a second on five seeds.
+The 3,608 with unequal hosts is a real miss, whose cause was not traced.
+
 ## Cost
 
 The capacity is that of the two-thirds quantile instead of the leader's: 3,960 instead of 5,233 a second in the last row, where the difference had been a growing lag of six hosts.

@@ -16,6 +16,8 @@ constexpr uint32_t sender_bit_width_max = 12;
 /// The accounts from this one on send at most 5 transfers a second at twice the capacity.
 constexpr AccountId light_sender_min = 64;
 constexpr Duration calibration_duration = 2s;
+/// The receipts of a vote round arrive together. This covers two rounds.
+constexpr Duration receipt_averaging_duration = 500ms;
 
 /// The defaults are the goals under overload.
 struct OverloadLimits {
@@ -121,7 +123,7 @@ class OverloadScenario {
       commit_cost.limit_rate(cluster->get_member(make_producer_id(index)),
                              capacity * (100 + (rank * step_percent) - (2 * step_percent)) / 100);
     }
-    return measure_overload();
+    return measure_overload(receipt_averaging_duration);
   }
 
  protected:
@@ -182,7 +184,19 @@ class OverloadScenario {
     return latencies.at(latencies.size() * 99 / 100) / 1ms;
   }
 
-  OverloadFigures measure_overload() {
+  /// Returns the mean number of receipts over the `averaging_duration` whose midpoint is `time`.
+  double count_receipts(TimePoint time, Duration averaging_duration) const {
+    double count = 0;
+    for (const TimedTransfer& transfer : cluster->get_load().get_transfers()) {
+      const std::chrono::duration<double, Duration::period> age = time - transfer.receipt_time.value();
+      count += averaging_duration == 0s ? static_cast<double>(age >= 0s)
+                                        : std::clamp((age / averaging_duration) + 0.5, 0.0, 1.0);
+    }
+    return count;
+  }
+
+  /// The rates of receipts are differences of count_receipts() with `averaging_duration`.
+  OverloadFigures measure_overload(Duration averaging_duration = 0s) {
     const Duration duration = find_overload_duration().value_or(6s);
     const Simulator& simulator = cluster->get_simulator();
     const std::vector<TimedTransfer>& transfers = cluster->get_load().get_transfers();
@@ -205,9 +219,8 @@ class OverloadScenario {
     cluster->wait_until("every transfer has a receipt", [&] { return cluster->get_load().is_complete(); });
 
     const auto compute_goodput = [&](TimePoint first_time, TimePoint last_time) {
-      const auto count = std::ranges::count_if(transfers, [&](const auto& transfer) {
-        return transfer.receipt_time > first_time && transfer.receipt_time <= last_time;
-      });
+      const auto count = static_cast<int64_t>(count_receipts(last_time, averaging_duration) -
+                                              count_receipts(first_time, averaging_duration));
       return count * 1s / (last_time - first_time);
     };
     const auto is_light = [&](const TimedTransfer& transfer) {
