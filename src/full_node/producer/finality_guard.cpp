@@ -14,6 +14,8 @@ constexpr Duration read_interval = 100ms;
 constexpr Duration descriptor_timeout = 3s;
 /// A leader knows of a release this long after any other holder.
 constexpr Duration duty_timeout = 2s;
+/// A holder that keeps up reports a finalized height within this time after this holder has reached it.
+constexpr Duration report_timeout = 300ms;
 /// Replaces the descriptor of a lost block. The active time restarts at 0, which shortens no delay.
 constexpr BlockDescriptor lost_descriptor{.rules_version = RulesVersion::version_1};
 
@@ -94,6 +96,7 @@ void FinalityGuard::load_finalized_descriptor() {
 
 uint32_t FinalityGuard::count_finalized_accounts() {
   if (const Height height = pipeline_.get_finalized_height(); std::exchange(counted_height_, height) != height) {
+    finalization_times_.emplace_back(height, context_.get_time());
     const uint32_t count = pipeline_.get_executor().get_finalized_account_count();
     if (count > (unsynced_counts_.empty() ? finalized_count_ : unsynced_counts_.back().second)) {
       unsynced_counts_.emplace_back(height, count);
@@ -101,9 +104,36 @@ uint32_t FinalityGuard::count_finalized_accounts() {
   }
   while (!unsynced_counts_.empty() && unsynced_counts_.front().first <= releases_.get_own_synced_height()) {
     finalized_count_ = unsynced_counts_.front().second;
+    uncertifiable_counts_.push_back(unsynced_counts_.front());
     unsynced_counts_.pop_front();
   }
+  while (finalization_times_.size() > 1 && context_.get_time() >= finalization_times_[1].second + report_timeout) {
+    finalization_times_.pop_front();
+  }
+  while (!uncertifiable_counts_.empty() && !does_custody_await_execution(uncertifiable_counts_.front().first)) {
+    certifiable_count_ = uncertifiable_counts_.front().second;
+    uncertifiable_counts_.pop_front();
+  }
   return finalized_count_;
+}
+
+uint32_t FinalityGuard::count_certifiable_accounts() {
+  count_finalized_accounts();
+  return certifiable_count_;
+}
+
+bool FinalityGuard::does_custody_await_execution(Height height) const {
+  const Height expected_height = std::min(height, finalization_times_.front().first);
+  std::vector<CustodyAttestation> live_holders;
+  std::vector<CustodyAttestation> current_holders;
+  for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
+    if (!context_.peers.is_live(index)) continue;
+    live_holders.push_back({.producer_index = index});
+    if (index == context_.self_index || context_.peers.get_status(index).history.finalized_height >= expected_height)
+      current_holders.push_back({.producer_index = index});
+  }
+  const Membership& membership = context_.chain->membership;
+  return !check_custody_policy(membership, current_holders) && check_custody_policy(membership, live_holders);
 }
 
 uint32_t FinalityGuard::count_synced_accounts() {
@@ -202,7 +232,7 @@ std::optional<FinalityGuard::Bounds> FinalityGuard::choose_bounds(uint64_t times
   const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms(tree_.get_tip().height);
   if (parent == nullptr || !active_time_max_ms) return std::nullopt;
   // A release quorum has synced the certificate of the finalized state, so the block waits for no sync.
-  return Bounds{std::max(parent->certified_account_count, may_raise_count ? count_finalized_accounts() : 0),
+  return Bounds{std::max(parent->certified_account_count, may_raise_count ? count_certifiable_accounts() : 0),
                 std::max(get_paused_ms_min(*parent, timestamp_ms),
                          subtract_time(timestamp_ms, std::max(*active_time_max_ms, parent->get_active_time_ms())))};
 }
@@ -217,7 +247,7 @@ bool FinalityGuard::is_leader_withholding(View view) {
   const std::optional<uint64_t> active_time_max_ms = find_active_time_max_ms(tree_.get_tip().height);
   if (tip == nullptr || tip->height == 0 || !active_time_max_ms) return false;
   if (samples_.empty() || now >= samples_.back().time + (duty_timeout / 4)) {
-    samples_.push_back({now, count_finalized_accounts(), *active_time_max_ms});
+    samples_.push_back({now, count_certifiable_accounts(), *active_time_max_ms});
   }
   while (samples_.size() > 1 && now >= samples_[1].time + duty_timeout) samples_.pop_front();
   const BlockDescriptor previous = std::exchange(sampled_tip_, *tip);

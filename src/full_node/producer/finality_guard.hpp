@@ -65,6 +65,10 @@ class FinalityGuard {
   uint32_t count_finalized_accounts();
   /// Like count_finalized_accounts(), but includes the executed blocks that are final and await their release.
   uint32_t count_synced_accounts();
+  /// Like count_finalized_accounts(), but omits the accounts whose certification would stall custody.
+  uint32_t count_certifiable_accounts();
+  /// Returns true if a custody certificate needs a lagging holder that has not finalized `height` yet.
+  bool does_custody_await_execution(Height height) const;
   /// Returns the highest height that this holder, or over a third of all, has released.
   Height find_released_height() const;
   /// Returns the lowest active time to which a block above `released_height`, up to `last_height`, falls; or
@@ -93,6 +97,11 @@ class FinalityGuard {
   std::deque<std::pair<Height, uint32_t>> unsynced_counts_;
   Height counted_height_ = UINT64_MAX;
   uint32_t finalized_count_ = 0;
+  /// The former entries of unsynced_counts_ that are above certifiable_count_.
+  std::deque<std::pair<Height, uint32_t>> uncertifiable_counts_;
+  uint32_t certifiable_count_ = 0;
+  /// When each recent finalized height was counted. A holder that reports less than the first one lags.
+  std::deque<std::pair<Height, TimePoint>> finalization_times_;
   /// The last block that check_chain() accepted.
   BlockKey accepted_tip_;
   /// By height, up to scanned_tip_: the active time of each unfinalized block that has less than its parent.
