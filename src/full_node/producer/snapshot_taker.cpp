@@ -29,9 +29,8 @@ constexpr int64_t replayed_interval_count = 3;
 /// A derived interval elapses at no more than 200,000 transactions a second. A higher rate would otherwise make all
 /// holders write at the same time, and take disk bandwidth just when the block log needs it.
 constexpr Duration transaction_duration_min = 5us;
-/// The pause after a snapshot lasts as long as its write, of which the time with a contended disk counts this many
-/// times.
-constexpr int contended_pause_factor = 3;
+/// About a quarter of the holders then write at once. With half of them, snapshots raise the p99.
+constexpr int pause_to_duration_ratio = 3;
 constexpr Duration pause_duration_max = 80s;
 /// A write blocks the loading of a newer snapshot, which a replaying producer chooses once it has heard from its peers.
 constexpr Duration initial_pause_duration = 1s;
@@ -109,7 +108,7 @@ void SnapshotTaker::start_snapshot(Height height) {
   written_count_ = 0;
   is_cancelled_ = false;
   contention_end_time_ = TimePoint::min();
-  contention_timeout_ = contended_duration_ = {};
+  contention_timeout_ = {};
   status_ = {};
   dependencies_.pipeline.pin_finalized_ids([this](std::optional<PinnedIds> pinned) {
     if (pinned) {
@@ -208,7 +207,6 @@ void SnapshotTaker::write_next_chunk(Duration waited_duration) {
 void SnapshotTaker::record_contention() {
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   if (!is_disk_contended()) contention_timeout_ = std::max(first_contention_timeout, 2 * contention_timeout_);
-  contended_duration_ += now + contention_timeout_ - std::max(now, contention_end_time_);
   contention_end_time_ = now + contention_timeout_;
 }
 
@@ -267,9 +265,7 @@ void SnapshotTaker::finish_snapshot() {
   next_request_time_ = dependencies_.runtime.scheduler.get_time() + request_interval_min;
   if (dependencies_.interval_transactions == 0) {
     const TimePoint now = dependencies_.runtime.scheduler.get_time();
-    const Duration duration = now - start_time_;
-    const Duration pause = duration + ((contended_pause_factor - 1) * std::min(contended_duration_, duration));
-    next_start_time_ = now + std::min(pause, pause_duration_max);
+    next_start_time_ = now + std::min<Duration>(pause_to_duration_ratio * (now - start_time_), pause_duration_max);
   }
   if (!status_) {
     ++skipped_count_;

@@ -76,9 +76,8 @@ class SnapshotTaker {
   uint32_t written_count_ = 0;
   /// After a chunk has waited, each is synced until this time, so that the block log never waits for more than one.
   TimePoint contention_end_time_ = TimePoint::min();
-  /// For how long the last wait extends the contention, and the sum of all contentions of the current snapshot.
+  /// For how long the last wait extends the contention.
   Duration contention_timeout_{};
-  Duration contended_duration_{};
   /// When the last step of chunks was submitted, or the writer was opened.
   TimePoint step_time_;
   bool is_cancelled_ = false;

@@ -12,6 +12,8 @@ constexpr Duration request_interval = 100ms;
 /// The idle timeout of a source.
 constexpr Duration outage_duration_max = 60s;
 constexpr Duration rate_sample_duration = 5s;
+/// Ids come first, and a byte of them takes about this many times as long as a byte of accounts.
+constexpr uint64_t id_cost_factor = 4;
 constexpr Duration forecast_duration_max = std::chrono::hours(24 * 365);
 /// Leaves space for a chunk and for the blocks that arrive meanwhile.
 constexpr uint64_t available_size_min = uint64_t{128} << 20;
@@ -202,7 +204,8 @@ Status SnapshotDownloader::write_accounts(Download& download, const SnapshotChun
 
 uint64_t SnapshotDownloader::Download::get_missing_size() const {
   static const uint64_t account_size_min = encode(Account()).size();
-  return (missing_account_count * account_size_min) + (ids ? ids->get_missing_entry_count() * sizeof(IdEntry) : 0);
+  return (missing_account_count * account_size_min) +
+         (ids ? ids->get_missing_entry_count() * sizeof(IdEntry) * id_cost_factor : 0);
 }
 
 Result<uint64_t> SnapshotDownloader::write_chunk(Download& download, const SnapshotChunk& chunk) const try {

@@ -91,7 +91,7 @@ class SnapshotDownloader {
   Status open_writer(Download& download, const SnapshotInfo& info) const;
   /// Blocking.
   static Status write_accounts(Download& download, const SnapshotChunk& chunk);
-  /// Returns the least size of the missing accounts and ids, which is 0 once the snapshot is complete. Blocking.
+  /// Returns the weighted size of the missing accounts and ids, which is 0 once the snapshot is complete. Blocking.
   Result<uint64_t> write_chunk(Download& download, const SnapshotChunk& chunk) const;
   void finish_download(Status status);
 
