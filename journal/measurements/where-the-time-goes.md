@@ -157,3 +157,63 @@ Across continents, proving took a mean of 424 ms, ordering 153 and finalization 
 
 `dd60a6e8` finalized 597,000 a second for 120 s, at a p50 of 487 ms and a p99 of 909, on 48 of these hosts. They have AVX-512 IFMA, which those of the collapse lacked, so this run does not show that the collapse is gone.
 One producer had 59% of steal time, and the mean was 10%. Only 1.5% of the transfers were proven twice. A job now takes 30 ms instead of 112, but the slowest lease of a block still takes 159.
+
+## Version 0.4 against 0.3
+
+`c50cda81` adds the [collector](../decisions/proving/collector.md), the [commit thread's changes](../decisions/ledger/commit-thread.md), the [deferral](../decisions/consensus/proposal-deferral.md) and rules version 4.
+It was built shortly before that commit was rebased. It alternated with `ca8430d7` on 124 new hosts of the same type, for 25 s each, with 14 to 16 s between a cluster's resumption and its load. Hosts were not chosen by their steal time.
+
+| Order | Version | Producers' mean steal time | p50 / p99, ms | Refusals | Mean ms: ordering, proving, certification, finalization |
+|---|---|---|---|---|---|
+| 1 | 0.4 | 22% | 532 / 965 | 1,500 | 60, 252, 7, 205 |
+| 2 | 0.3 | 21% | 561 / 944 | 14,000 | 58, 256, 2, 211 |
+| 3 | 0.4 | 18% | 470 / 856 | 24,000 | 54, 191, 12, 194 |
+| 4 | 0.3 | 17% | 479 / 664 | 3,500 | 52, 193, 7, 197 |
+| 5 | 0.4 | 16% | 450 / 672 | 3,400 | 53, 172, 14, 179 |
+| 6, for 40 s | 0.4 | 16% | 472 / 735 | 600 | 56, 202, 7, 186 |
+
+**The p99 did not measurably improve**, and the aim of 432 ms is missed. It follows the steal time, which fell during the series. At equal steal time the median is about 30 ms lower. Both audits passed, with all 16 signature shards.
+
+I made two mistakes. A first run of 0.3 was scheduled before its cluster had started, so that version has two runs instead of three. The last run was to pause and throttle a site, but its script addressed the stopped cluster, and injected nothing.
+
+The fifth run:
+
+| From submission to verified receipt | Typical (p50) | Slowest 1% (p99) | Limit | p99 / limit |
+|---|---|---|---|---|
+| ms | 450 | 672 | 216 | 3.1 |
+
+| Phase | Nodes | Half | 90% | Last | Upstream | Computing | Disk | Sending | Network | Run queue | Steal, locks | Protocol thread | Last most often |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **From the creation of a block** (465 samples) |  |  |  |  |  |  |  |  |  |  |  |  |  |
+| Block received | 15 producer | 11 / 14 | 16 / 43 | 40 / 239 | 0.0 | 0.0 | 0.0 | 2.1 | 7.9 | 0.0 | 0.0 | 0.0 | host 11 92% (steal 64%, start +0); host 5 4% (steal 36%, start +0); host 1 2% (steal 26%, start +0) |
+| Batches received | 16 producer | 11 / 18 | 20 / 112 | 88 / 708 | 9.3 | 0.3 | 0.0 | 0.0 | 1.9 | 0.0 | 0.1 | 0.0 | host 11 97% (steal 64%, start +46); host 5 2% (steal 36%, start +11); host 1 1% (steal 26%, start +11) |
+| Synced | 16 producer | 16 / 27 | 32 / 130 | 137 / 797 | 11.7 | 1.5 | 1.6 | 0.0 | 0.0 | 0.3 | 0.0 | 2.9 | host 11 98% (steal 64%, start +118); host 5 2% (steal 36%, start +22); host 1 0% (steal 26%, start +13) |
+| Executed | 16 producer | 16 / 28 | 31 / 166 | 135 / 784 | 11.7 | 3.5 | 0.1 | 0.0 | 0.0 | 0.4 | 0.1 | 1.8 | host 11 97% (steal 64%, start +118); host 5 1% (steal 36%, start +25); host 1 1% (steal 26%, start +33) |
+| Witnesses sent | 9 producer | 24 / 37 | 33 / 152 | 34 / 208 | 16.1 | 6.3 | 0.0 | 0.0 | 0.0 | 1.0 | 1.3 | 0.8 | host 8 24% (steal 11%, start +7, work 1.3x); host 9 20% (steal 14%, start +4, work 1.4x); host 4 13% (steal 1%, start +8, work 0.9x) |
+| State committed | 16 producer | 27 / 42 | 50 / 201 | 257 / 920 | 19.9 | 6.2 | 0.0 | 0.0 | 0.0 | 1.6 | 2.1 | 0.0 | host 11 98% (steal 64%, start +172); host 5 1% (steal 36%, start +32); host 3 0% (steal 12%, start +26) |
+| First witness received | 29 prover | 28 / 41 | 37 / 113 | 42 / 147 | 23.0 | 0.0 | 0.0 | 2.7 | 2.0 | 0.0 | 0.0 | 0.0 | host 32 13% (steal 14%, start +15, work 0.7x); host 21 10% (steal 20%, start +10, work 0.6x); host 16 9% (steal 21%, start +5, work 0.7x) |
+| Segments proven | 29 prover | 81 / 119 | 101 / 243 | 127 / 315 | 28.5 | 48.9 | 0.0 | 0.0 | 0.0 | 1.9 | 3.2 | 0.2 | host 21 10% (steal 20%, start +14, work 0.7x); host 23 10% (steal 27%, start +14, work 0.7x); host 42 9% (steal 44%, start +8, work 0.5x) |
+| Lease proven | 9 producer | 104 / 141 | 129 / 290 | 133 / 293 | 109.3 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | host 0 16% (steal 5%, start +37, work 1.0x); host 13 15% (steal 2%, start +41, work 1.3x); host 8 14% (steal 11%, start +34, work 1.2x) |
+| Block proven | 16 producer | 176 / 341 | 188 / 358 | 253 / 559 | 171.0 | 10.9 | 0.0 | 0.0 | 0.0 | 0.9 | 2.0 | 0.0 | host 11 81% (steal 64%, start +57); host 5 9% (steal 36%, start -52); host 1 4% (steal 26%, start -35) |
+| Proposed for commit | 1 producer | 198 / 358 | 198 / 358 | 198 / 358 | 205.3 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 |  |
+| Finality certificate received | 16 producer | 352 / 528 | 368 / 548 | 411 / 789 | 354.6 | 6.8 | 0.0 | 0.0 | 0.0 | 0.7 | 0.4 | 0.0 | host 11 87% (steal 64%, start +95); host 5 5% (steal 36%, start +7); host 1 2% (steal 26%, start +8) |
+| Released | 16 producer | 372 / 556 | 382 / 564 | 441 / 942 | 380.4 | 0.2 | 1.2 | 0.0 | 0.0 | 0.2 | 0.0 | 0.0 | host 11 96% (steal 64%, start +75); host 3 1% (steal 12%, start +2); host 1 1% (steal 26%, start +48) |
+| **From the proposal of a round** (271 samples) |  |  |  |  |  |  |  |  |  |  |  |  |  |
+| Proposal received | 15 producer | 11 / 17 | 18 / 36 | 41 / 251 | 0.0 | 0.0 | 0.0 | 2.8 | 8.1 | 0.0 | 0.0 | 0.0 | host 11 90% (steal 64%, start +0); host 5 6% (steal 36%, start +0); host 1 2% (steal 26%, start +0) |
+| Proposal received | 8 aggregator | 11 / 16 | 17 / 38 | 17 / 38 | 0.0 | 0.0 | 0.0 | 2.8 | 7.8 | 0.0 | 0.0 | 0.0 | host 48 44% (steal 32%, start +0); host 51 29% (steal 30%, start +0); host 49 17% (steal 25%, start +0) |
+| Proposal received | 576 validator | 62 / 72 | 88 / 118 | 484 / 1159 | 0.0 | 0.0 | 0.0 | 8.1 | 51.8 | 0.0 | 0.0 | 0.0 | host 117 78% (steal 61%, start +0); host 113 12% (steal 53%, start +0); host 86 6% (steal 32%, start +0) |
+| Proposal verified | 571 validator | 68 / 78 | 101 / 126 | 644 / 1500 | 60.1 | 1.8 | 0.0 | 0.0 | 0.0 | 1.1 | 0.1 | 2.3 | host 117 77% (steal 61%, start +291); host 113 13% (steal 53%, start +333); host 86 7% (steal 32%, start +257) |
+| Vote sent | 571 validator | 72 / 84 | 112 / 148 | 910 / 1812 | 65.6 | 0.8 | 0.9 | 0.0 | 0.0 | 1.3 | 0.0 | 1.1 | host 117 77% (steal 61%, start +564); host 113 16% (steal 53%, start +475); host 86 5% (steal 32%, start +390) |
+| Two-thirds of its votes aggregated | 8 aggregator | 135 / 146 | 150 / 293 | 150 / 293 | 132.4 | 3.8 | 0.0 | 0.0 | 0.0 | 0.1 | 0.5 | 0.0 | host 48 37% (steal 32%, start +7); host 49 25% (steal 25%, start +5); host 51 21% (steal 30%, start +8) |
+| Quorum reached | 4 producer | 150 / 166 | 153 / 171 | 153 / 171 | 145.1 | 5.8 | 0.0 | 0.0 | 0.0 | 0.5 | 0.1 | 0.0 | host 13 42% (steal 2%, start -11); host 8 39% (steal 11%, start +1); host 4 13% (steal 1%, start +1) |
+| Certificate received | 16 producer | 155 / 172 | 168 / 195 | 200 / 412 | 151.8 | 3.9 | 0.0 | 0.0 | 0.0 | 0.5 | 0.4 | 0.0 | host 11 93% (steal 64%, start +41); host 1 2% (steal 26%, start +3); host 5 2% (steal 36%, start +6) |
+| Certificate received | 571 validator | 228 / 300 | 262 / 338 | 773 / 1595 | 221.9 | 5.6 | 0.0 | 0.0 | 0.0 | 3.7 | 0.4 | 0.0 | host 117 76% (steal 61%, start +253); host 113 14% (steal 53%, start +233); host 86 7% (steal 32%, start +165) |
+
+All times are in ms. Half, 90% and last are the median / p99 over blocks or rounds. Later columns divide the mean time of the nodes up to the 90%.
+Clocks were corrected by up to 40.1 ms; 0 hosts did not reach the reference clock. 0 events were lost.
+
+What stands in the way:
+
+1. **A vote round takes 150 ms against 93.** Two rounds, the wait for the first and the release are about 370 ms even with instant proofs, which leaves 60 of the aim for all variation. Validators mostly wait for the network.
+2. **A block is proven 49 ms after its last segment**, against 81 before. The last segment ends at 127 ms and the median one at 81, on provers with 20 to 44% of steal time. At the p99 it ends at 315 ms, which is most of the distance from the median transfer to the p99.
+3. **One producer with 64% of steal time was last in over 90% of the blocks.**
