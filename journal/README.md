@@ -44,6 +44,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/consensus
 
+- [a-start-names-processes](decisions/consensus/a-start-names-processes.md): A generation's start names the holders' processes
 - [central-leader](decisions/consensus/central-leader.md): Preferring a central leader
 - [certified-backups](decisions/consensus/certified-backups.md): Backups end at a certificate
 - [consensus](decisions/consensus/consensus.md): Two vote rounds, a stable leader, and how a restarted validator rejoins
@@ -56,6 +57,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [lost-handovers](decisions/consensus/lost-handovers.md): Hand-overs of a lost chain
 - [model-checking](decisions/consensus/model-checking.md): Keeping the search exhaustive, and the two faults that it found
 - [overlap](decisions/consensus/overlap.md): Running the first vote round while the block is proven
+- [proposal-deferral](decisions/consensus/proposal-deferral.md): A proposal waits for a proof that would just miss it
 - [replica-import](decisions/consensus/replica-import.md): Importing the final blocks of a replica
 - [restored-records](decisions/consensus/restored-records.md): Detecting a voting record that came from a copy
 - [timeout-backoff](decisions/consensus/timeout-backoff.md): One back-off for all timeouts that end a view
@@ -77,8 +79,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## decisions/ledger
 
 - [batch-verification](decisions/ledger/batch-verification.md): Batch verification under the cofactorless rule
+- [commit-thread](decisions/ledger/commit-thread.md): The commit thread's critical path
 - [curve-backends](decisions/ledger/curve-backends.md): One Ed25519 implementation for three instruction sets
+- [finality-bounds](decisions/ledger/finality-bounds.md): A block relies only on finality that its holders have synced
 - [genesis-keys](decisions/ledger/genesis-keys.md): Deriving 40 million development keys
+- [governance-signs-the-generation](decisions/ledger/governance-signs-the-generation.md): Governance signs the generation
 - [nonce-tree](decisions/ledger/nonce-tree.md): A trie of bitmap pages, without the limit of 1,024 gaps
 - [nonces](decisions/ledger/nonces.md): Single-use nonces in any order
 - [proof-serving](decisions/ledger/proof-serving.md): Serving balances with proofs
@@ -90,6 +95,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [signers-and-recovery](decisions/ledger/signers-and-recovery.md): Signers, hot keys and key recovery
 - [state-tree](decisions/ledger/state-tree.md): The state tree, rollback and finalized reads
 - [status-serving](decisions/ledger/status-serving.md): Serving the statuses of single payments
+- [suspended-payments](decisions/ledger/suspended-payments.md): A generation suspends payments until governance resumes them
 - [transaction-kinds](decisions/ledger/transaction-kinds.md): Atomic transfers, supply and freezing
 
 ## decisions/membership
@@ -112,6 +118,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## decisions/operations
 
 - [cluster-tooling](decisions/operations/cluster-tooling.md): The cluster launcher and the audit
+- [data-of-an-earlier-release](decisions/operations/data-of-an-earlier-release.md): A program runs the epoch of an earlier release that is missing
 - [diagnosis](decisions/operations/diagnosis.md): Missing stake, full disks and the age of finality
 - [explorer-diagnosis](decisions/operations/explorer-diagnosis.md): Stalls and statements in the explorer
 - [graceful-stop](decisions/operations/graceful-stop.md): Moving a node's duties before it exits
@@ -125,6 +132,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [admission-credits](decisions/ordering/admission-credits.md): Admission: credits from each stage's queue time
 - [admission-jitter](decisions/ordering/admission-jitter.md): Admission: jitter is not a queue
 - [admission-pacing](decisions/ordering/admission-pacing.md): Overload: pace the lanes
+- [admission-shared-backlog](decisions/ordering/admission-shared-backlog.md): Admission: all lanes pace by the same backlog
 - [admission](decisions/ordering/admission.md): Overload: a measured window, and light senders first
 - [availability](decisions/ordering/availability.md): Lanes, and one custody certificate for each block
 - [batch-relays](decisions/ordering/batch-relays.md): One copy of a batch for each site
@@ -138,6 +146,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/proving
 
+- [collector](decisions/proving/collector.md): One prover collects a block's proofs
 - [lateness](decisions/proving/lateness.md): One rule for late provers and lessees
 - [pace](decisions/proving/pace.md): Shares that follow each prover's pace
 - [parallel-proofs](decisions/proving/parallel-proofs.md): Several threads on one proof
@@ -155,10 +164,15 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [account-history](decisions/storage/account-history.md): Statements, and look-ups by chunk
 - [block-log](decisions/storage/block-log.md): Segments by height, framing, and durability after a failed sync
+- [catch-up-under-load](decisions/storage/catch-up-under-load.md): Catching up under load
+- [grouped-replay](decisions/storage/grouped-replay.md): Replaying final blocks in groups
 - [history-readiness](decisions/storage/history-readiness.md): When the next disk may be replaced
+- [id-look-ups](decisions/storage/id-look-ups.md): Looking up ids once, and in batches
+- [id-read-ahead](decisions/storage/id-read-ahead.md): Reading pages of ids ahead, and at the disk's own rate
 - [id-store-faults](decisions/storage/id-store-faults.md): Failing pages, full buffers and the read budget of the id store
 - [id-store-speed](decisions/storage/id-store-speed.md): Making keys cheap without changing the commitment
 - [id-store](decisions/storage/id-store.md): The id store: a trie with buffered pages
+- [id-trie-versions](decisions/storage/id-trie-versions.md): Cheap versions of the id tries
 - [index-pages](decisions/storage/index-pages.md): The index at a million transfers a second
 - [object-storage](decisions/storage/object-storage.md): History in object storage
 - [outcome-index-ids](decisions/storage/outcome-index-ids.md): Attempts in the outcome index
@@ -168,6 +182,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [restart-cost](decisions/storage/restart-cost.md): What a start must read before it is ready
 - [retention](decisions/storage/retention.md): Pruning, custody checks, snapshots and backups
 - [sharding](decisions/storage/sharding.md): Nine copies of old blocks instead of sixteen
+- [snapshot-costs](decisions/storage/snapshot-costs.md): What snapshots cost, and how often to write them
 - [verified-object-stores](decisions/storage/verified-object-stores.md): Counting and checking object stores
 
 ## decisions/testing
@@ -200,6 +215,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [one-machine-ceiling](measurements/one-machine-ceiling.md): The ceiling of one machine
 - [one-machine](measurements/one-machine.md): Throughput on 32 cores, and other ledgers
 - [payday](measurements/payday.md): Payday for 50,000 apps
+- [peak-with-random-keys](measurements/peak-with-random-keys.md): The peak with random keys, through restarts
 - [reference-deployment](measurements/reference-deployment.md): The first runs with 4,000 validators
 - [seed-ranges](measurements/seed-ranges.md): What large ranges of random seeds found
 - [superseded-runs](measurements/superseded-runs.md): Runs with superseded code
@@ -217,6 +233,8 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [document-contradictions](reviews/document-contradictions.md): Contradictions between the documents, and limits of the promises
 - [final-changed-tests-review](reviews/final-changed-tests-review.md): A review of the tests that changed after `b314fc2`
 - [final-recorded-histories](reviews/final-recorded-histories.md): Recorded histories after the last protocol change
+- [finality-bounds](reviews/finality-bounds.md): Rules version 4: new wallets, key recovery and reservations
+- [generations-and-release-0-4](reviews/generations-and-release-0-4.md): Review of suspended payments, signed generations and the upgrade to 0.4
 - [idempotency-keys-review](reviews/idempotency-keys-review.md): Review of the tests and limits that changed with idempotency keys
 - [import-and-draft-limits](reviews/import-and-draft-limits.md): Review of the limits on imports and old drafts
 - [independent-check-of-0.3](reviews/independent-check-of-0.3.md): Independent check of version 0.3
@@ -236,6 +254,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
 - [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
 - [tests-loosened-before-0.3](reviews/tests-loosened-before-0.3.md): Eight changes that loosened tests before version 0.3
+- [threads-replay-and-id-pages](reviews/threads-replay-and-id-pages.md): Threads, grouped replay and pages of ids
 
 ## bugs/api
 
@@ -300,14 +319,20 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [complete-backup-without-history](bugs/backup/complete-backup-without-history.md): A backup without any block was complete
 - [destroyed-keys-prevent-recovery](bugs/backup/destroyed-keys-prevent-recovery.md): Destroying retired keys made earlier backups unrestorable
 - [download-took-a-lagging-head](bugs/backup/download-took-a-lagging-head.md): A download took the head of a lagging store for the end of the chain
+- [lost-capture-expires](bugs/backup/lost-capture-expires.md): A lost capture could not be repeated after a long restore
+- [lost-freezes-were-void](bugs/backup/lost-freezes-were-void.md): Frozen wallets and revoked keys paid after a restore
+- [lost-governance-changes-replay](bugs/backup/lost-governance-changes-replay.md): A revoked issuer issued money after a restore
 - [lost-rotation-locks-wallet](bugs/backup/lost-rotation-locks-wallet.md): A restore that lost a key rotation locked the wallet for ever
 - [repaired-handover-reported-corrupt](bugs/backup/repaired-handover-reported-corrupt.md): A repaired hand-over made every later backup incomplete
+- [restore-drops-first-credit](bugs/backup/restore-drops-first-credit.md): A restore dropped stored final payments after a new wallet's first credit
 - [restore-of-unreadable-files](bugs/backup/restore-of-unreadable-files.md): `restore` reported an incomplete backup as complete
 - [restore-procedure-omitted-steps](bugs/backup/restore-procedure-omitted-steps.md): The restore procedure revived cancelled keys, and locked replicas out
 - [restore-refused-store-volumes](bugs/backup/restore-refused-store-volumes.md): `restore` refused an empty store on its own volume
 - [restore-revives-authority](bugs/backup/restore-revives-authority.md): A restore revived frozen wallets and revoked keys before anybody could repeat the changes
 - [restore-staging-ended-start](bugs/backup/restore-staging-ended-start.md): A node did not start after an interrupted restore into volumes
 - [retired-keys-behind-a-link](bugs/backup/retired-keys-behind-a-link.md): A rotation through a symbolic link omitted the earlier retired keys
+- [revoked-authority-acts-during-a-suspension](bugs/backup/revoked-authority-acts-during-a-suspension.md): A revoked role or key acted during a suspension, and the effect outlasted it
+- [second-restore-before-the-generation](bugs/backup/second-restore-before-the-generation.md): A second restore of the holders halts a chain whose generation was not final
 - [sharded-backup-lacked-replayed-blocks](bugs/backup/sharded-backup-lacked-replayed-blocks.md): A sharding producer's backup lacked the blocks above its snapshot
 - [truncated-headers-backup-complete](bugs/backup/truncated-headers-backup-complete.md): A backup with a truncated header file was complete
 
@@ -370,6 +395,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [scoped-cosigner-cannot-draft](bugs/commands/scoped-cosigner-cannot-draft.md): A party with a scoped token could not draft its deal
 - [scoped-draft-refused](bugs/commands/scoped-draft-refused.md): A scoped token could not draft with `--nonce`
 - [secret-key-as-other-input](bugs/commands/secret-key-as-other-input.md): A secret key was printed, or taken as a public key
+- [stale-read-from-the-only-holder](bugs/commands/stale-read-from-the-only-holder.md): The documented stale statement from a single holder was refused
 - [stale-read-reports-lost-block](bugs/commands/stale-read-reports-lost-block.md): `--allow-stale` took lagging nodes for a lost block
 - [stream-livelock-under-quota](bugs/commands/stream-livelock-under-quota.md): A wallet webhook with a small query quota never delivered a backlog
 - [stream-on-slow-link](bugs/commands/stream-on-slow-link.md): On a slow link, a stream with a backlog never delivered
@@ -426,6 +452,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [running-validator-offers-no-lock-proof](bugs/consensus/running-validator-offers-no-lock-proof.md): A validator that kept running did not offer its lock proof
 - [silent-endpoints-recovery-fork](bugs/consensus/silent-endpoints-recovery-fork.md): Silent endpoints kept a relay from stopping a recovery
 - [slow-link-fallback](bugs/consensus/slow-link-fallback.md): A validator with a long round trip never fell back
+- [start-of-a-copy-with-equal-blocks](bugs/consensus/start-of-a-copy-with-equal-blocks.md): Halted holders adopted the start of another cluster's recovery
 - [surviving-prover-recovery-fork](bugs/consensus/surviving-prover-recovery-fork.md): A recovery ignored a running prover's later epoch
 - [surviving-relays-recovery-fork](bugs/consensus/surviving-relays-recovery-fork.md): Relays of a later epoch delivered their hand-overs too late for a recovery
 - [unreadable-voting-files](bugs/consensus/unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
@@ -457,20 +484,29 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [forged-import-records](bugs/ledger/forged-import-records.md): A stolen hot key forged the records of an import
 - [hot-key-fills-nonce-tree](bugs/ledger/hot-key-fills-nonce-tree.md): A stolen hot key blocked its own revocation
+- [recovery-completes-after-a-clock-correction](bugs/ledger/recovery-completes-after-a-clock-correction.md): A key recovery completed unseen after a correction of the clocks
+- [recovery-delay-elapses-unseen](bugs/ledger/recovery-delay-elapses-unseen.md): A key recovery's delay elapsed while its owner could not cancel
+- [recovery-due-time-precedes-the-request](bugs/ledger/recovery-due-time-precedes-the-request.md): A key recovery's due time preceded its request
 
 ## bugs/load
 
+- [account-certification-stalls-custody](bugs/load/account-certification-stalls-custody.md): Certifying a new account stalled custody while holders lagged
 - [admission-backlog-exceeds-targets](bugs/load/admission-backlog-exceeds-targets.md): The backlog under overload exceeds its targets
+- [burst-of-uncached-keys](bugs/load/burst-of-uncached-keys.md): A burst of keys on uncached pages delays light senders
 - [change-starved-under-overload](bugs/load/change-starved-under-overload.md): A membership change starved under overload
 - [constant-delay-taken-for-queue](bugs/load/constant-delay-taken-for-queue.md): A constant delay was taken for a queue
 - [expiries-bypass-backpressure](bugs/load/expiries-bypass-backpressure.md): Simultaneous expiries delayed all other payments
 - [failover-misses-targets](bugs/load/failover-misses-targets.md): Two faulty leaders, or a withholding domain, miss the failover targets
+- [leader-blamed-for-common-lag](bugs/load/leader-blamed-for-common-lag.md): Followers replaced a leader for long commits, or for their own lag
 - [member-exceeds-budgets](bugs/load/member-exceeds-budgets.md): One producer exceeds the limits on forks and nonces
 - [member-occupies-protocol-thread](bugs/load/member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [overload-collapse](bugs/load/overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [oversized-witness](bugs/load/oversized-witness.md): A witness above the message limit halted the chain
 - [salt-tail-memory](bugs/load/salt-tail-memory.md): The tail took more memory than its limit assumed
+- [slow-commit-refused-light-senders](bugs/load/slow-commit-refused-light-senders.md): Saturated commit threads made producers refuse light senders
+- [slow-replay](bugs/load/slow-replay.md): A restarted producer barely caught up under load with random keys
 - [stalled-relays-miss-their-bound](bugs/load/stalled-relays-miss-their-bound.md): Stalled relays in every group could delay a transfer for over 5 s
+- [witnesses-wait-for-the-commit-thread](bugs/load/witnesses-wait-for-the-commit-thread.md): Witnesses wait for the commit thread
 
 ## bugs/membership
 
@@ -711,6 +747,10 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [unit-in-numbers-and-column-names](bugs/payouts/unit-in-numbers-and-column-names.md): Numeric scales and programmers' column names passed the check of units
 - [valid-tables-refused-or-slow](bugs/payouts/valid-tables-refused-or-slow.md): A reference with bars broke its results, an empty column name was refused, and a small workbook took 12 s
 
+## bugs/proving
+
+- [lent-threads-of-a-failed-site](bugs/proving/lent-threads-of-a-failed-site.md): A producer whose provers were lent offered the threads of a failed site
+
 ## bugs/sdk
 
 - [balance-after-restore-is-older](bugs/sdk/balance-after-restore-is-older.md): After a lossy restore, `prove_balance()` returned an older balance
@@ -849,6 +889,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [corrupt-reads-repaired-forever](bugs/storage/corrupt-reads-repaired-forever.md): A holder whose block reads were all corrupt stayed ready
 - [derived-files-not-scrubbed](bugs/storage/derived-files-not-scrubbed.md): A corrupt derived file made every backup incomplete
 - [download-dropped-uncertified-blocks](bugs/storage/download-dropped-uncertified-blocks.md): `download` dropped the shipped blocks after the last certificate
+- [download-slows-replay](bugs/storage/download-slows-replay.md): A snapshot download slowed a replay that would have ended sooner
 - [download-took-a-dead-branch](bugs/storage/download-took-a-dead-branch.md): `download` took the branch of a rehearsal or a rollback
 - [failed-open-discarded-index](bugs/storage/failed-open-discarded-index.md): A failed open discarded an intact index
 - [failed-read-destroyed-blocks](bugs/storage/failed-read-destroyed-blocks.md): Transient read errors during a start destroyed final blocks
@@ -863,6 +904,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [handovers-not-scrubbed](bugs/storage/handovers-not-scrubbed.md): A deleted or corrupt file of hand-overs went unnoticed
 - [header-repair-order](bugs/storage/header-repair-order.md): Lost headers delayed the repair of intact ones
 - [honest-snapshot-source-banned](bugs/storage/honest-snapshot-source-banned.md): An honest source of a large snapshot was banned
+- [ids-did-not-count-towards-snapshots](bugs/storage/ids-did-not-count-towards-snapshots.md): Ids did not count towards the next snapshot
 - [index-compaction-fills-disk](bugs/storage/index-compaction-fills-disk.md): The weekly compaction of a pruned index could fill the disk
 - [index-ingestion-read-error](bugs/storage/index-ingestion-read-error.md): A failed read during ingestion listed payments twice
 - [index-log-write-abort](bugs/storage/index-log-write-abort.md): A failed write to RocksDB's text log aborted the producer
@@ -887,6 +929,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [pruned-producer-without-snapshot](bugs/storage/pruned-producer-without-snapshot.md): A pruning producer with a corrupt snapshot stayed out of service
 - [pruning-onto-index-gap](bugs/storage/pruning-onto-index-gap.md): Producers pruned receipts that no archive could serve
 - [pruning-stops-after-skip](bugs/storage/pruning-stops-after-skip.md): Producers stop pruning after archives skipped reproducible results (open)
+- [random-keys-copy-their-bucket](bugs/storage/random-keys-copy-their-bucket.md): Each random key copied and hashed its whole bucket
 - [ready-with-stalled-index](bugs/storage/ready-with-stalled-index.md): A producer with a stalled index was ready
 - [ready-with-unread-corruption](bugs/storage/ready-with-unread-corruption.md): Readiness ignored corruption that nobody had read
 - [refused-snapshot-blocked-downloads](bugs/storage/refused-snapshot-blocked-downloads.md): A store that refused its snapshots was `healthy`, and no `download` worked
@@ -900,6 +943,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sharding-with-offloaded-blocks](bugs/storage/sharding-with-offloaded-blocks.md): A sharding cluster that was restored with `--skip-old-blocks` served no old receipt
 - [signer-constant-time](bugs/storage/signer-constant-time.md): The bulk signer had no constant-time check
 - [skipped-snapshots-stop-payments](bugs/storage/skipped-snapshots-stop-payments.md): Skipped snapshots stopped payments with ids, while `diagnose` said `healthy`
+- [slow-download-abandoned](bugs/storage/slow-download-abandoned.md): A snapshot download that progressed was abandoned
 - [slow-link-never-caught-up](bugs/storage/slow-link-never-caught-up.md): A producer on a slow link never caught up
 - [snapshot-deleted-after-read-error](bugs/storage/snapshot-deleted-after-read-error.md): An intact snapshot was deleted after a failed read
 - [snapshot-height-after-restart](bugs/storage/snapshot-height-after-restart.md): `snapshot_height` was 0 after a restart
@@ -910,6 +954,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [stale-offloaded-height](bugs/storage/stale-offloaded-height.md): A stale `offloaded-height` made a backup without 1,024 blocks `complete`
 - [start-id-copy-ignored](bugs/storage/start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
 - [start-truncates-handovers](bugs/storage/start-truncates-handovers.md): A start truncates `handovers` at a corrupt record
+- [stored-blocks-counted-as-free](bugs/storage/stored-blocks-counted-as-free.md): A restarted holder replayed for minutes beside newer snapshots
 - [superseded-data-directory](bugs/storage/superseded-data-directory.md): A return to superseded data directories forked the chain
 - [transient-full-disk](bugs/storage/transient-full-disk.md): A disk that was full for milliseconds ended the producer
 - [transient-read-erased-handovers](bugs/storage/transient-read-erased-handovers.md): Two transient read errors erased an intact `handovers` file
