@@ -11,6 +11,7 @@ if [[ -f $directory/commit && $(<"$directory/commit") == "$commit" ]]; then exit
 
 rm -rf "${directory:?}"/{commit,source,bin}
 mkdir "$directory/source"
+if [[ $(git rev-parse --is-shallow-repository) == true ]]; then git fetch --unshallow; fi
 git archive "$commit" | tar --extract --directory "$directory/source"
 "$directory/source/scripts/build.sh" release proofledger proofledger-{producer,replica,prover,validator,aggregator}
 mv "$directory/source/build/release/bin" "$directory/bin"
