@@ -281,7 +281,9 @@ function selectUnresolvedTransactions(observations: Observations): SignedTransac
   // The refusal shows that the transaction had no outcome, and its cause has lasted since.
   const voidTransactions = new Set(
     listSubmissions(observations).flatMap(({ exchange, signed, response }) =>
-      exchange.status === 422 && rules.listSkips(signed.transaction, END_OF_CHAIN).includes(response.code ?? "")
+      exchange.status === 422 &&
+      (rules.listSkips(signed.transaction, END_OF_CHAIN).includes(response.code ?? "") ||
+        (response.code === "not_authorized" && lacksSignedGeneration(observations, signed)))
         ? [signed]
         : [],
     ),
