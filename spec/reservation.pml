@@ -1,10 +1,13 @@
-/* One reservation that is open in a backup. The chain resolves it or not, a restore loses that, and the resolver
- * repeats what it did. Time passes at any step.
+/* One reservation that is open in a backup, whose payer may be frozen there. The chain unfreezes and resolves it or not,
+ * and a restore loses that. Governance approves the repeats of the lost transactions. The resolver's key signs a capture
+ * or a void at any step, and time passes at any step.
  *
- * By default, nothing expires while payments are suspended after the restore.
- * NO_SUSPENSION   rules version 3
- * STOPPED_CLOCK   the time from the backup to the restore does not count toward the expiry
- * LATE_RESOLVER   after the restore, the resolver may capture what it had not captured */
+ * By default, nothing expires during the suspension, and only approved transactions execute.
+ * NO_SUSPENSION       rules version 3
+ * STOPPED_CLOCK       nothing is suspended, but the time from the backup to the restore does not count toward the expiry
+ * UNAPPROVED_CAPTURE  a capture executes during the suspension without the approval
+ * UNAPPROVED_VOID     so does a void
+ * NO_UNFREEZE         no unfreeze executes during the suspension */
 
 #define EXPIRY_TIME 2
 #define TIME_MAX 6
@@ -13,7 +16,7 @@ mtype = { open, captured, voided, expired, running, outage, suspended, resumed }
 
 mtype state = open, lost_state = open, phase = running;
 byte time, outage_duration;
-bool has_repeated;
+bool is_frozen, is_frozen_in_backup, has_repeated;
 bool is_capture_repeated = true, is_release_kept = true;
 
 #if defined(NO_SUSPENSION)
@@ -24,36 +27,49 @@ bool is_capture_repeated = true, is_release_kept = true;
 #define IS_LATE (time > EXPIRY_TIME && phase != suspended)
 #endif
 
-#ifdef LATE_RESOLVER
-#define MAY_CAPTURE true
+#define NEEDS_NO_APPROVAL (phase == running || phase == resumed)
+#ifdef UNAPPROVED_CAPTURE
+#define MAY_CAPTURE (phase != outage)
 #else
-#define MAY_CAPTURE (lost_state != voided && lost_state != expired)
+#define MAY_CAPTURE NEEDS_NO_APPROVAL
+#endif
+#ifdef UNAPPROVED_VOID
+#define MAY_VOID (phase != outage)
+#else
+#define MAY_VOID NEEDS_NO_APPROVAL
 #endif
 
 active proctype ledger() {
+  if
+  :: is_frozen = true; is_frozen_in_backup = true
+  :: skip
+  fi;
 end:
   do
   :: d_step { time < TIME_MAX -> time++ }
   :: d_step { phase != outage && state == open && IS_LATE -> state = expired }
-  :: d_step { phase == running && state == open -> state = voided }
-  :: d_step { phase != outage && state == open && !IS_LATE && MAY_CAPTURE ->
+  :: d_step { phase == running && is_frozen -> is_frozen = false }
+  :: d_step { MAY_VOID && state == open -> printf("step: void at time %d\n", time); state = voided }
+  :: d_step { MAY_CAPTURE && state == open && !IS_LATE && !is_frozen ->
        printf("step: capture at time %d\n", time);
        state = captured;
-       /* Until the expiry time, a resolver can always revive a lost void. */
-       is_release_kept = time <= EXPIRY_TIME || (lost_state != voided && lost_state != expired);
+       is_release_kept = lost_state != voided && lost_state != expired;
        assert(is_release_kept) }
   :: d_step { phase == running -> printf("step: lose %e at time %d\n", state, time);
-       lost_state = state; state = open; phase = outage }
+       lost_state = state; state = open; is_frozen = is_frozen_in_backup; phase = outage }
   :: d_step { phase == outage -> printf("step: restore at time %d\n", time); outage_duration = time; phase = suspended }
   :: d_step { phase == suspended && !has_repeated ->
        has_repeated = true;
+#ifndef NO_UNFREEZE
+       is_frozen = is_frozen && lost_state != captured;
+#endif
        if
-       :: state == open && (lost_state == voided || (lost_state == captured && !IS_LATE)) -> state = lost_state
+       :: state == open && (lost_state == voided || (lost_state == captured && !IS_LATE && !is_frozen)) ->
+          state = lost_state
        :: else
-       fi }
-  :: d_step { phase == suspended && has_repeated ->
-       phase = resumed;
+       fi;
        is_capture_repeated = lost_state != captured || state == captured;
        assert(is_capture_repeated) }
+  :: d_step { phase == suspended && has_repeated -> phase = resumed }
   od
 }

@@ -1,5 +1,6 @@
 """Follows "Restoring a whole cluster" of docs/operate/backup.md, after changes of authority that the backup lacks."""
 
+import re
 import shutil
 
 from harness import run_command, wait_until
@@ -52,17 +53,38 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         wait_until("producer-0 has the reservation",
                    lambda: self.cluster.fetch_node_status("producer-0")["finalized_height"] >= int(height))
 
-    def apply_changes(self):
+    def send_approved(self, *arguments, key_file=None, **options):
+        """Sends an operation with the approval of governance."""
+        run, draft_file = self.cluster.run_command, self.get_path("draft.json")
+        draft = run(*arguments, draft=draft_file, **options)
+        consent = {"wallet": draft["sender"], "kind": draft["operation"]["kind"]}
+        run("transaction", "approve", draft_file, key_file=self.cluster.directory / "governance.key", **consent)
+        run("transaction", "sign", draft_file, **consent, **({"key_file": key_file} if key_file else {}))
+        self.assertEqual(self.send("transaction", "submit", draft_file), "applied")
+        draft_file.unlink()
+
+    def apply_changes(self, send_restricted):
+        """`send_restricted` sends the operations that need an approval while payments are suspended."""
         run = self.cluster.run_command
         run("wallet", "freeze", wallet=FROZEN, authority=AUTHORITY)
-        run("wallet", "signers", "set", wallet=HOT, threshold=1, signer=self.keys["alice"],
-            key_file=self.get_path("alice"))
-        run("wallet", "signers", "set", wallet=SHARED, threshold=2, signer=[self.keys["alice"], self.keys["bob"]])
-        run("wallet", "recovery", "remove", wallet=RECOVERABLE)
+        send_restricted("wallet", "signers", "set", wallet=HOT, threshold=1, signer=self.keys["alice"],
+                        key_file=self.get_path("alice"))
+        send_restricted("wallet", "signers", "set", wallet=SHARED, threshold=2,
+                        signer=[self.keys["alice"], self.keys["bob"]])
+        send_restricted("wallet", "recovery", "remove", wallet=RECOVERABLE)
         run("wallet", "enable-ids", wallet=LEGACY)
-        run("reservation", "capture", "--from", PAYER, reservation="remittance")
-        run("reservation", "void", "--from", PAYER, reservation="withdrawn order")
+        send_restricted("reservation", "capture", "--from", PAYER, reservation="remittance")
+        send_restricted("reservation", "void", "--from", PAYER, reservation="withdrawn order")
         run("wallet", "cancel", wallet=PAYER, idempotency_key="paid in cash")
+
+    def repeat_rotation(self, name):
+        """Follows the instructions in the refusal of `key rotate`."""
+        refusal = self.cluster.start_command("key", "rotate", wallet=ROTATED, key_file=self.get_path(name),
+                                             new_key_file=self.get_path(name)).wait_for_result()
+        self.assert_error(refusal, "payments_suspended", "transaction approve")
+        message = refusal["error"]["message"]
+        public_key, key_file = re.search(r'--public-key (\S+) .* --key-file (.+?)"', message).groups()
+        self.send_approved("wallet", "signers", "remove", wallet=ROTATED, public_key=public_key, key_file=key_file)
 
     def replace_governance_key(self):
         """Returns the effects that the draft lists."""
@@ -86,7 +108,8 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         revoked_token, revoked_id = self.issue_token("revoked", accounts=7)
         shutil.copy(self.registry_file, self.get_path("old-tokens.json"))
         self.back_up_holder("producer-0")
-        self.apply_changes()
+        self.apply_changes(self.cluster.run_command)
+        shutil.copy(self.get_path("first"), self.get_path("stolen"))
         for old_name, new_name in ("first", "second"), ("second", "third"):
             self.rotate_key(old_name, new_name)
             self.get_path(old_name).unlink()
@@ -121,8 +144,12 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         self.assertIn("payments_suspended", [finding["code"] for finding in findings])
         self.assertEqual(self.send("membership", "submit", self.get_path("change.json"), "--from", 9),
                          "change_outdated")
-        self.apply_changes()
-        self.rotate_key("third", "third")
+        self.assertEqual(self.send("wallet", "signers", "remove", wallet=ROTATED, public_key=self.keys["bob"],
+                                   key_file=self.get_path("stolen"), timeout=2), "timeout")
+        self.assertEqual(self.send("reservation", "capture", "--from", PAYER, reservation="withdrawn order",
+                                   timeout=2), "timeout")
+        self.apply_changes(self.send_approved)
+        self.repeat_rotation("third")
         self.assertNotIn("payments_suspended", self.cluster.run_command("registry", "apply", resume_payments=True))
         wait_until("the replica serves clients",
                    lambda: self.get_status_code("/v1/accounts/7", self.client_token, "replica-0") == 200)
@@ -132,6 +159,7 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         self.assertNotEqual(self.send("reservation", "capture", "--from", PAYER, reservation="withdrawn order"),
                             "applied")
         self.assertEqual(self.pay(ROTATED, key_file=self.get_path("third")), "applied")
+        self.assertEqual(self.pay(ROTATED, key_file=self.get_path("stolen")), "wrong_key")
         self.assertEqual(self.pay(FROZEN), "sender_frozen")
         self.assertEqual(self.pay(HOT, key_file=self.get_path("hot")), "wrong_key")
         self.assertEqual(self.pay(SHARED), "wrong_key")

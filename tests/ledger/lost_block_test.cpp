@@ -31,7 +31,19 @@ class LostBlockTest : public ControlFixture {
     return make_test_registry_change(chain.chain_id, delta, 2, get_registry().get_generation());
   }
 
-  void resume_payments() { ASSERT_EQ(send(1, sign_current_delta({.revocations = {payment_suspension}})), "applied"); }
+  void resume_payments() { ASSERT_EQ(send(0, sign_current_delta({.revocations = {payment_suspension}})), "applied"); }
+
+  /// Adds the approvals of the governance keys with `key_indexes`.
+  Transaction make_approved(AccountId sender, const Operation& operation,
+                            const std::vector<uint32_t>& key_indexes = {0, 1}) {
+    Transaction transaction = make_transaction(sender, operation);
+    for (const uint32_t index : key_indexes)
+      add_approval(transaction, make_approval(transaction, chain.chain_id, sender, make_test_governance_key(index)));
+    return sign_with(transaction, {});
+  }
+  std::string send_approved(AccountId sender, const Operation& operation) {
+    return execute(make_approved(sender, operation));
+  }
 
   ChangeMembership sign_change(const MembershipDelta& delta) const {
     return {std::make_shared<const MembershipChange>(
@@ -82,7 +94,7 @@ TEST_F(LostBlockTest, ResumptionOfAnEarlierRestoreDoesNotEndTheSuspension) {
   EXPECT_EQ(send(1, payment), "payments_suspended");
 }
 
-TEST_F(LostBlockTest, SuspensionSkipsPaymentsAndExecutesTheWithdrawalOfAuthority) {
+TEST_F(LostBlockTest, UnapprovedTransactionMovesNoFundsAndChangesNoControlDuringASuspension) {
   const Reserve reserve{2, 2, 100, 20, {}, test_currency};
   ASSERT_EQ(execute_key("order", 0, reserve), "applied");
   create_backup();
@@ -90,17 +102,50 @@ TEST_F(LostBlockTest, SuspensionSkipsPaymentsAndExecutesTheWithdrawalOfAuthority
   const Transaction transfer = make_transaction(1, payment);
   EXPECT_EQ(execute(transfer), "payments_suspended");
   EXPECT_EQ(execute(legacy_wallet, payment), "payments_suspended");
-  for (const Operation& operation : std::vector<Operation>{
-           AtomicTransfer{.legs = {{0, 2, 1}}}, Issue{.recipient = 2, .amount = 5}, Redeem{.amount = 5}, reserve,
-           RequestRecovery{2, get_key(20)}, CompleteRecovery{2, get_key(20)}}) {
+  const Reservation reservation = make_reservation(1, make_attempt(1, "order").id, reserve);
+  for (const Operation& operation :
+       std::vector<Operation>{AtomicTransfer{.legs = {{0, 2, 1}}}, Issue{.recipient = 2, .amount = 5},
+                              Redeem{.amount = 5}, reserve, CaptureReservation{reservation, 100},
+                              VoidReservation{reservation}, RotateKey{get_key(20)}, SetSigners{.new_key = get_key(20)},
+                              SetRecovery(), RequestRecovery{2, get_key(20)}, CompleteRecovery{2, get_key(20)}}) {
     EXPECT_EQ(send(0, operation), "payments_suspended") << operation_kind_names.at(operation.index());
   }
-  EXPECT_EQ(send(2, CaptureReservation{make_reservation(1, make_attempt(1, "order").id, reserve), 100}), "applied");
-  EXPECT_EQ(send(2, RotateKey{get_key(20)}), "applied");
+  EXPECT_EQ(send_approved(2, CaptureReservation{reservation, 100}), "applied");
+  EXPECT_EQ(send_approved(2, RotateKey{get_key(20)}), "applied");
   EXPECT_EQ(send(1, sign_current_delta({.revocations = {{Role::issuer, 0, peso}}})), "applied");
   set_frozen(0, true);
   resume_payments();
   EXPECT_EQ(execute(transfer), "applied");
+}
+
+TEST_F(LostBlockTest, ApprovalNeedsTheGovernanceThresholdForTheSenderAndItsOwnKey) {
+  restore_backup(7);
+  const RotateKey rotation{get_key(20)};
+  const Transaction earlier = make_approved(1, rotation);
+  restore_backup(8);
+  EXPECT_EQ(execute(earlier), "wrong_generation");
+  EXPECT_EQ(execute(make_approved(1, rotation, {1})), "payments_suspended");
+  EXPECT_EQ(execute(make_approved(1, rotation, {1, 99})), "payments_suspended");
+  EXPECT_EQ(execute(sign_with(make_approved(1, rotation), {{1, 21}})), "wrong_key");
+
+  Transaction cosigned = make_approved(1, AtomicTransfer{.legs = {{2, 1, 1}}}, {1});
+  add_approval(cosigned, make_approval(cosigned, chain.chain_id, 2, make_test_governance_key(1)));
+  EXPECT_EQ(execute(sign_with(cosigned, {})), "payments_suspended");
+
+  const Transaction approved = make_approved(1, rotation);
+  EXPECT_EQ(replay_transaction(approved), "ok");
+  EXPECT_EQ(execute(approved), "applied");
+}
+
+TEST_F(LostBlockTest, ReplacedKeyOfAResolverPaysNoLegOfACapture) {
+  const Reserve reserve{2, 2, 100, 20, {}, test_currency};
+  ASSERT_EQ(execute_key("order", 0, reserve), "applied");
+  create_backup();
+  ASSERT_EQ(send(2, RotateKey{get_key(20)}), "applied");
+  restore_backup();
+  const CaptureReservation capture{
+      make_reservation(1, make_attempt(1, "order").id, reserve), 1, {{2, 0, 50, test_currency}}};
+  EXPECT_EQ(send(2, capture), "payments_suspended");
 }
 
 TEST_F(LostBlockTest, OnlyGovernanceEndsTheSuspensionAndRollbacksPreserveIt) {
@@ -167,8 +212,8 @@ TEST_F(LostBlockTest, LostCaptureCanBeRepeatedAfterALongOutage) {
   expiry = sign_again(expiry);
   EXPECT_EQ(execute(expiry), "payments_suspended");
   const Height suspended_height = ledger.executor->get_executed_height();
-  EXPECT_EQ(replay_transaction(make_transaction(2, capture)), "ok");
-  EXPECT_EQ(send(2, capture), "applied");
+  EXPECT_EQ(replay_transaction(make_approved(2, capture)), "ok");
+  EXPECT_EQ(send_approved(2, capture), "applied");
 
   ledger.roll_back(suspended_height);
   resume_payments();
@@ -184,9 +229,10 @@ TEST_F(LostBlockTest, ResolverCannotCaptureWhatALostBlockReleased) {
   ASSERT_EQ(send(2, VoidReservation{reservation}), "applied");
   restore_backup();
   advance_time(backup_height + 1000);
-  const std::string result = send(2, CaptureReservation{reservation, 100});
-  expect_known_failure("until payments resume, a resolver can capture a reservation whose void or expiry was lost",
-                       [&] { EXPECT_NE(result, "applied"); });
+  const CaptureReservation capture{reservation, 100};
+  EXPECT_EQ(send(2, capture), "payments_suspended");
+  resume_payments();
+  EXPECT_EQ(send(2, capture), "reservation_expired");
 }
 
 TEST_F(LostBlockTest, LostFreezeHoldsUntilItIsRepeated) {
@@ -222,11 +268,8 @@ TEST_F(LostBlockTest, LostCaptureOfAnUnfrozenPayerCanBeRepeated) {
   ASSERT_EQ(send(2, capture), "applied");
   restore_backup();
   advance_time(backup_height + 1000);
-  resume_payments();
-  ASSERT_EQ(send(compliance_authority, SetFrozen{1, false}), "applied");
-  const std::string result = send(2, capture);
-  expect_known_failure("an unfreeze needs resumed payments, which end the grace period of expired reservations",
-                       [&] { EXPECT_EQ(result, "applied"); });
+  EXPECT_EQ(send_approved(compliance_authority, SetFrozen{1, false}), "applied");
+  EXPECT_EQ(send_approved(2, capture), "applied");
 }
 
 TEST_F(LostBlockTest, PermanentlyRefusedFormat1TransferNeverPays) {
@@ -245,16 +288,30 @@ TEST_F(LostBlockTest, PermanentlyRefusedFormat1TransferNeverPays) {
 TEST_F(LostBlockTest, ReplacedKeyCannotTakeOverItsWallet) {
   ASSERT_EQ(send(1, RotateKey{get_key(20)}), "applied");
   restore_backup();
-  const std::string result = send(1, RotateKey{get_key(21)});
-  expect_known_failure("whoever has a key that a lost block replaced can rotate it before the owner",
-                       [&] { EXPECT_NE(result, "applied"); });
+  EXPECT_EQ(send(1, RotateKey{get_key(21)}), "payments_suspended");
+  EXPECT_EQ(send(1, SetSigners{.new_key = get_key(21)}), "payments_suspended");
+  const Transaction legacy_rotation = sign_operation(legacy_wallet, RotateKey{get_key(21)});
+  EXPECT_EQ(replay_transaction(legacy_rotation), "ok");
+  EXPECT_EQ(execute(legacy_rotation), "payments_suspended");
+  EXPECT_EQ(send_approved(1, RotateKey{get_key(20)}), "applied");
+  resume_payments();
+  EXPECT_EQ(send(1, RotateKey{get_key(21)}), "wrong_key");
+}
+
+TEST_F(LostBlockTest, ChangeThatNobodyRepeatsOutlastsTheResumption) {
+  ASSERT_EQ(send(1, RotateKey{get_key(20)}), "applied");
+  restore_backup();
+  resume_payments();
+  const std::string result = send(1, payment);
+  expect_known_failure("the restored state cannot show that a lost block replaced the key",
+                       [&] { EXPECT_EQ(result, "wrong_key"); });
 }
 
 TEST_F(LostBlockTest, ReplacedKeyInstallsNoRecoveryAccountThatOutlastsTheRotation) {
   ASSERT_EQ(send(2, RotateKey{get_key(20)}), "applied");
   restore_backup();
   EXPECT_EQ(send(2, SetRecovery{RecoveryPolicy{0, 1000, 1}}), "payments_suspended");
-  ASSERT_EQ(send(2, RotateKey{get_key(20)}), "applied");
+  ASSERT_EQ(send_approved(2, RotateKey{get_key(20)}), "applied");
   resume_payments();
   EXPECT_EQ(send(0, RequestRecovery{2, get_key(21)}), "not_recovery_account");
 }
@@ -263,7 +320,8 @@ TEST_F(LostBlockTest, RecoveryAccountCanBeRemovedDuringASuspension) {
   ASSERT_EQ(send(1, SetRecovery{RecoveryPolicy{2, 1000, 1}}), "applied");
   create_backup();
   restore_backup();
-  EXPECT_EQ(send(1, SetRecovery()), "applied");
+  EXPECT_EQ(send(1, SetRecovery()), "payments_suspended");
+  EXPECT_EQ(send_approved(1, SetRecovery()), "applied");
 }
 
 TEST_F(LostBlockTest, TooFewPlaceholdersGiveNoLostAddressToAnotherOwner) {

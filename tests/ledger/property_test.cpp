@@ -58,11 +58,13 @@ struct ReachedResults {
   /// By kind.
   std::map<std::string_view, std::set<Outcome>> outcomes;
   std::set<SkipReason> skip_reasons;
+  /// The kinds that applied in a block of the current rules, and those that did while payments were suspended.
+  std::set<std::string_view> current_kinds;
+  std::set<std::string_view> suspended_kinds;
 };
 
 ReachedResults execute_random_ledgers(bool draws_controls) {
-  std::map<std::string_view, std::set<Outcome>> outcomes;
-  std::set<SkipReason> skip_reasons;
+  ReachedResults reached;
   for (uint32_t seed = 0; seed < 400; ++seed) {
     RandomLedger random(seed, 3 + seed % 8, draws_controls);
     for (int block_index = 0; block_index < 33; ++block_index) {
@@ -70,18 +72,24 @@ ReachedResults execute_random_ledgers(bool draws_controls) {
       const ExecutedBlockPtr executed = random.append_random_block();
       for (size_t index = 0; const ExecutionResult& result : executed->results.results) {
         const std::string_view kind = operation_kind_names.at(executed->block->transactions[index++].operation.index());
-        std::visit(Overloaded{[&](Outcome outcome) { outcomes[kind].insert(outcome); },
-                              [&](SkipReason reason) { skip_reasons.insert(reason); }},
+        std::visit(Overloaded{[&](Outcome outcome) { reached.outcomes[kind].insert(outcome); },
+                              [&](SkipReason reason) { reached.skip_reasons.insert(reason); }},
                    result);
+        if (result != ExecutionResult(Outcome::applied)) continue;
+        if (executed->block->descriptor.rules_version == current_rules_version) reached.current_kinds.insert(kind);
+        if (block_index >= 30) reached.suspended_kinds.insert(kind);
       }
     }
   }
-  return {outcomes, skip_reasons};
+  return reached;
 }
 
 TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfControls) {
   using enum Outcome;
-  auto outcomes = execute_random_ledgers(/*draws_controls=*/true).outcomes;
+  auto [outcomes, skip_reasons, current_kinds, suspended_kinds] = execute_random_ledgers(/*draws_controls=*/true);
+  EXPECT_TRUE(current_kinds.contains("complete_recovery"));
+  for (const char* kind : {"rotate_key", "set_signers", "transfer"})
+    EXPECT_TRUE(suspended_kinds.contains(kind)) << kind;
   for (const char* kind : {"transfer", "atomic_transfer", "redeem", "reserve", "capture_reservation"})
     EXPECT_TRUE(outcomes[kind].contains(hot_key_limit_reached)) << kind;
   const decltype(outcomes) expected_outcomes{
@@ -97,7 +105,8 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfControls) {
 
 TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
   using enum Outcome;
-  const auto [outcomes, skip_reasons] = execute_random_ledgers(/*draws_controls=*/false);
+  const auto [outcomes, skip_reasons, current_kinds, suspended_kinds] =
+      execute_random_ledgers(/*draws_controls=*/false);
   // account_limit_reached needs 2^32 - 1 accounts, and reservation_limit_reached 65,536 reservations.
   const decltype(outcomes) expected_outcomes{
       {"transfer",

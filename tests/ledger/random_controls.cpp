@@ -1,8 +1,20 @@
 // The transactions of key recovery and signers, and the approvals, of a RandomLedger.
 
 #include "ledger/random_ledger.hpp"
+#include "ledger/transition.hpp"
 
 namespace proofledger {
+
+uint64_t RandomLedger::draw_clock_jump(const ReferenceModel& model) {
+  bool has_request = false;
+  for (AccountId account_id = 0; draws_controls_ && account_id < model.get_account_count(); ++account_id) {
+    const Account account = model.get_account(account_id);
+    const RecoveryState* recovery = find_recovery(account.controls);
+    has_request |= recovery != nullptr && recovery->request.has_value();
+  }
+  if (!has_request || !draw_chance(25)) return 0;
+  return get_recovery_margin_ms(compute_lag_max_ms(get_chain().genesis.proof_profile)) - draw_integer<uint64_t>(0, 3);
+}
 
 RecoveryPolicy RandomLedger::draw_recovery_policy(const ReferenceModel& model) {
   RecoveryPolicy policy{draw_account_id(model.get_account_count()), draw_integer<uint64_t>(1, 3),
@@ -77,6 +89,11 @@ void RandomLedger::draw_approvals(const ReferenceModel& model, Transaction& tran
       if (draw_chance(5)) terms.expiry_time_ms = get_executed_height() + draw_integer<uint64_t>(0, 3);
       add_approval(transaction, make_approval(terms, get_chain().chain_id, account_id, key));
     }
+  }
+  for (uint32_t index = 0; index < 3 && model.get_registry().are_payments_suspended(); ++index) {
+    if (draw_chance(40) || get_approvals(transaction).size() + 1 == approval_count_max) continue;
+    add_approval(transaction,
+                 make_approval(transaction, get_chain().chain_id, transaction.sender, make_test_governance_key(index)));
   }
   std::vector approvals(get_approvals(transaction).begin(), get_approvals(transaction).end());
   if (draw_chance(2)) std::ranges::reverse(approvals);

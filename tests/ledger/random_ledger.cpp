@@ -314,11 +314,17 @@ ExecutedBlockPtr RandomLedger::append_random_block() {
   const RulesVersion rules_version = draw_chance(get_executed_height() == 0 ? 70 : 20)
                                          ? static_cast<RulesVersion>(draw_integer(0, 2))
                                          : current_rules_version;
-  ledger_.certified_account_count = draw_chance(20) ? model.get_account_count() - 1 : UINT32_MAX;
-  ledger_.paused_ms = draw_integer<uint64_t>(0, 2);
-  const BlockDescriptor descriptor = make_test_block(ledger_.block_keys.back(), {}, 0, rules_version,
-                                                     ledger_.certified_account_count, ledger_.paused_ms)
-                                         ->descriptor;
+  const uint32_t certified_count = draw_chance(20) ? model.get_account_count() - 1 : UINT32_MAX;
+  const uint64_t paused_ms = draw_integer<uint64_t>(0, 2);
+  const uint64_t clock_jump_ms = draw_clock_jump(model);
+  const auto make_block = [&](std::vector<Transaction> contents) {
+    auto block = std::make_shared<Block>(
+        *make_test_block(ledger_.block_keys.back(), std::move(contents), 0, rules_version, certified_count, paused_ms));
+    block->descriptor.timestamp_ms += clock_jump_ms;
+    block->ordering_id = compute_ordering_id(block->descriptor);
+    return block;
+  };
+  const BlockDescriptor descriptor = make_block({})->descriptor;
   for (Transaction& transaction : transactions) {
     transaction = draw_transaction(model);
     expected_results.push_back(model.execute(transaction, descriptor));
@@ -329,8 +335,9 @@ ExecutedBlockPtr RandomLedger::append_random_block() {
     const auto* expected_reason = std::get_if<SkipReason>(&expected_results.front());
     RC_ASSERT(reason == (expected_reason != nullptr ? std::optional(*expected_reason) : std::nullopt));
   }
-  ExecutedBlockPtr executed = ledger_.append_block(std::move(transactions), rules_version);
-  ledger_.certified_account_count = UINT32_MAX;
+  ExecutedBlockPtr executed = ledger_.executor->execute_block(make_block(std::move(transactions)));
+  ledger_.committer->append_block(executed);
+  ledger_.block_keys.push_back(executed->block->get_key());
   RC_ASSERT(executed->results.results == expected_results);
   RC_ASSERT(executed->results.initial_account_count == models_.back().get_account_count());
   models_.push_back(std::move(model));

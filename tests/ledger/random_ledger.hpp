@@ -54,7 +54,9 @@ class RandomLedger {
   void draw_format_2_fields(const ReferenceModel& model, AccountMode mode, Transaction& transaction);
   /// Replaces the operation, and for an expiry the sender and the id too.
   void draw_reservation_kind(const ReferenceModel& model, Transaction& transaction);
-  // The next four are in random_controls.cpp.
+  // The next five are in random_controls.cpp.
+  /// Returns what to add to the next block's timestamp: 0, or about the margin of a pending key recovery.
+  uint64_t draw_clock_jump(const ReferenceModel& model);
   RecoveryPolicy draw_recovery_policy(const ReferenceModel& model);
   SignerPolicy draw_signer_policy();
   /// Replaces the operation, and for a step of a recovery usually the sender too.

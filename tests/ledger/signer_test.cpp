@@ -68,19 +68,37 @@ TEST_F(SignerTest, HotKeyPaysItsLimitOnceWithinThePeriodsLength) {
                        [&] { EXPECT_EQ(result, "hot_key_limit_reached"); });
 }
 
-TEST_F(SignerTest, HotKeyNeitherVoidsNorCancelsWhatTheSignersPay) {
-  const Reserve reserve{recipient, treasury, 5000, 1000, {}, test_currency};
-  Transaction reservation = make_transaction(treasury, reserve);
-  add_approvals(reservation, treasury, {bob});
-  ASSERT_EQ(execute(sign_with(reservation, {{treasury, alice}})), "applied");
-  const std::string void_result = send_with(
-      treasury, VoidReservation{make_reservation(treasury, reservation.payment.value().id, reserve)}, hot_key);
-  expect_known_failure("a hot key voids the signers' reservations", [&] { EXPECT_NE(void_result, "applied"); });
+TEST_F(SignerTest, HotKeyReleasesNoMoreOfItsWalletsReservationThanItsLimit) {
+  const auto reserve_approved = [&](Amount amount) {
+    const Reserve reserve{recipient, treasury, amount, 1000, {}, test_currency};
+    Transaction transaction = make_transaction(treasury, reserve);
+    add_approvals(transaction, treasury, {bob});
+    EXPECT_EQ(execute(sign_with(transaction, {{treasury, alice}})), "applied");
+    return make_reservation(treasury, transaction.payment.value().id, reserve);
+  };
+  const Reservation large = reserve_approved(5000);
+  EXPECT_EQ(send_with(treasury, VoidReservation{large}, hot_key), "hot_key_limit_reached");
+  EXPECT_EQ(send_with(treasury, CaptureReservation{large, 4899}, hot_key), "hot_key_limit_reached");
+  EXPECT_EQ(send_with(treasury, CaptureReservation{large, 4900}, hot_key), "applied");
+  EXPECT_EQ(send_with(treasury, VoidReservation{reserve_approved(100)}, hot_key), "applied");
+  EXPECT_EQ(send_approved(VoidReservation{reserve_approved(101)}), "applied");
 
-  const std::string cancellation_result = execute(
-      sign_with(sign_attempt(treasury, make_attempt(treasury, "invoice-1042"), CancelId()), {{treasury, hot_key}}));
+  const Transaction earlier_void =
+      sign_with(make_transaction(treasury, VoidReservation{reserve_approved(101)}), {{treasury, hot_key}});
+  EXPECT_EQ(ledger.append_block({earlier_void}, RulesVersion::version_3)->results.results.front(),
+            ExecutionResult(Outcome::applied));
+}
+
+TEST_F(SignerTest, HotKeyUsesNoIdempotencyKeyThatTheSignersPay) {
+  const auto send_hot = [&](const std::string& key, const Operation& operation) {
+    return execute(sign_with(sign_attempt(treasury, make_attempt(treasury, key), operation), {{treasury, hot_key}}));
+  };
+  const std::string cancellation_result = send_hot("invoice-1042", CancelId());
   expect_known_failure("a hot key cancels any idempotency key that it guesses",
                        [&] { EXPECT_NE(cancellation_result, "cancelled"); });
+  const std::string payment_result = send_hot("invoice-1043", Transfer{recipient, 1});
+  expect_known_failure("a hot key pays with any idempotency key that it guesses",
+                       [&] { EXPECT_NE(payment_result, "applied"); });
 }
 
 // Admission refuses it, so this takes a lying producer.

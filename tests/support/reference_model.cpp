@@ -212,6 +212,7 @@ void ReferenceModel::start_generation(const GenerationStart& start, const BlockD
 ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainContext& chain)
     : registry_{.currencies = chain.genesis.currencies},
       chain_id_(chain.chain_id),
+      governance_keys_(chain.membership.governance_keys.begin(), chain.membership.governance_keys.end()),
       governance_threshold_(chain.membership.governance_threshold) {
   for (const Account& account : accounts) {
     Wallet wallet{account.key, account.balance, account.currency, account.is_registrar, account.salt};
@@ -271,6 +272,24 @@ bool ReferenceModel::has_valid_ids(const Transaction& transaction) const {
   return !imported_ids.empty();
 }
 
+bool ReferenceModel::can_execute_during_suspension(const Transaction& transaction) const {
+  static const std::set<std::string_view> unrestricted_kinds{"open_account",   "open_recoverable_account",
+                                                             "cancel_nonces",  "change_membership",
+                                                             "salt_accounts",  "change_registry",
+                                                             "abort_attempt",  "cancel_id",
+                                                             "begin_import",   "import_ids",
+                                                             "enable_ids",     "enable_entry_count",
+                                                             "cancel_recovery"};
+  const auto* freezing = find_kind<SetFrozen>(transaction.operation);
+  if (freezing != nullptr && freezing->is_frozen) return true;
+  std::set<PublicKey> missing_keys = governance_keys_;
+  for (const Approval& approval : get_approvals(transaction)) {
+    if (approval.account_id == transaction.sender) missing_keys.erase(approval.public_key);
+  }
+  return unrestricted_kinds.contains(operation_kind_names.at(transaction.operation.index())) ||
+         governance_keys_.size() - missing_keys.size() >= std::max(governance_threshold_, 1U);
+}
+
 std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& transaction,
                                                            const BlockDescriptor& descriptor) const {
   if (!has_account(transaction.sender)) return SkipReason::unknown_sender;
@@ -292,20 +311,8 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
       find_first_target(transaction, descriptor.certified_account_count) < get_account_count()) {
     return SkipReason::account_not_certified;
   }
-  constexpr std::array suspended_kinds{
-      "transfer",          "atomic_transfer",   "issue", "redeem", "reserve", "request_recovery",
-      "complete_recovery", "expire_reservation"};
-  if (registry_.has_role(payment_suspension) &&
-      std::ranges::count(suspended_kinds, std::string_view(operation_kind_names.at(transaction.operation.index()))) !=
-          0) {
+  if (registry_.has_role(payment_suspension) && !can_execute_during_suspension(transaction)) {
     return SkipReason::payments_suspended;
-  }
-  if (registry_.has_role(payment_suspension)) {
-    const auto* freezing = find_kind<SetFrozen>(transaction.operation);
-    const auto* recovery = find_kind<SetRecovery>(transaction.operation);
-    if ((freezing != nullptr && !freezing->is_frozen) || (recovery != nullptr && recovery->policy)) {
-      return SkipReason::payments_suspended;
-    }
   }
   if (expiry != nullptr) {
     const OpenReservation* entry = find_open_reservation(expiry->reservation);

@@ -86,6 +86,7 @@ class ReferenceModel {
   bool has_full_authority(const Transaction& transaction, AccountId account_id, const PublicKey& key) const;
   /// Returns true if `key` has full authority, or is the hot key.
   bool can_pay(const Transaction& transaction, AccountId account_id, const PublicKey& key) const;
+  bool can_execute_during_suspension(const Transaction& transaction) const;
   bool can_send(const Transaction& transaction) const;
   /// Returns the account's controls after it has paid `amounts`, or nothing if they exceed the limit.
   std::optional<AccountControls> charge_hot_key(const Transaction& transaction, AccountId account_id,
@@ -100,6 +101,7 @@ class ReferenceModel {
   std::deque<Wallet> wallets_;
   Registry registry_;
   Hash chain_id_;
+  std::set<PublicKey> governance_keys_;
   uint32_t governance_threshold_;
 };
 

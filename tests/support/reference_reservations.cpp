@@ -118,6 +118,12 @@ Outcome ReferenceModel::apply_resolution(const Transaction& transaction, const B
   if (offset == 0 && descriptor.timestamp_ms > entry.expiry_time_ms && !registry_.has_role(payment_suspension))
     return Outcome::reservation_expired;
   Wallet& payer = wallets_.at(terms.payer);
+  if (offset != 2 && descriptor.rules_version >= RulesVersion::version_4 && terms.payer == terms.resolver &&
+      !has_full_authority(transaction, terms.payer, transaction.public_key)) {
+    const Amount paid_amount = offset == 0 ? find_kind<CaptureReservation>(transaction.operation)->amount : 0;
+    if (terms.amount > paid_amount + payer.controls.signers.value().policy.hot_key_limit)
+      return Outcome::hot_key_limit_reached;
+  }
   std::erase(payer.reservations, entry);
   const Outcome outcome = offset == 0 ? apply_postings(transaction, descriptor) : Outcome::applied;
   if (outcome == Outcome::applied) {

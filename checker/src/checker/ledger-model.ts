@@ -253,7 +253,8 @@ export class LedgerModel {
 
   /** An expiry that the ledger must skip gets a failure, which differs from any receipt of it. */
   private resolveReservation(transaction: Transaction, timestampMs: number): Outcome {
-    const { kind } = transaction.operation;
+    const { operation } = transaction;
+    const { kind } = operation;
     const terms = requireValue(findReservation(transaction), "the terms of a resolution");
     if (kind !== "expire_reservation" && transaction.sender !== terms.resolver) return "not_resolver";
     const payer = this.wallets.get(terms.payer);
@@ -266,6 +267,17 @@ export class LedgerModel {
     const isExpired = timestampMs > entry.expiryTimeMs;
     if (kind === "expire_reservation" && !isExpired) return "not_resolver";
     if (kind === "capture_reservation" && isExpired) return "reservation_expired";
+    const releasedAmount = entry.amount - BigInt(operation.kind === "capture_reservation" ? operation.amount : 0);
+    const isByHotKey =
+      kind !== "expire_reservation" &&
+      transaction.sender === terms.payer &&
+      findAuthority(transaction, terms.payer, payer) === "hot_key";
+    if (
+      isByHotKey &&
+      this.block.activeClock &&
+      releasedAmount > BigInt(payer.controls.signers?.policy.hot_key_limit ?? 0)
+    )
+      return "hot_key_limit_reached";
     payer.reservations.delete(key);
     const outcome = this.applyPostings(transaction);
     if (outcome !== "applied") payer.reservations.set(key, entry);

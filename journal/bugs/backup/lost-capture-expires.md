@@ -16,7 +16,7 @@ Found by a model tester of the restores, in 0.3.0.
 
 **Test.** `LostBlockTest.LostCaptureCanBeRepeatedAfterALongOutage` was an expected failure.
 
-**Cost.** Until payments resume, a resolver can also capture a reservation whose void or expiry was lost, after its expiry time. Before, it could only until that time. `ResolverCannotCaptureWhatALostBlockReleased` is expected to fail.
+**Cost**, until [governance had to approve captures](capture-of-a-released-reservation.md). Until payments resume, a resolver can also capture a reservation whose void or expiry was lost, after its expiry time. Before, it could only until that time. `ResolverCannotCaptureWhatALostBlockReleased` is expected to fail.
 The restored disks are equal whether the lost block had a capture or a void, and a resolver can sign a capture at any time, so no rule that reads only the disks and the transaction allows one and refuses the other.
 A receipt could tell them apart, but a rehearsal's receipts verify too. I chose the rule under which an honest resolver loses nothing; a freeze of the resolver, or a revocation of its token, stops the others.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Payments wait for one more governance signature, unless the recovery has `--allow-payments`.
 
-**Open.** Whoever has a replaced key can rotate it before its owner: `ReplacedKeyCannotTakeOverItsWallet`. A change that nobody repeats stays lost.
+**Open.** Whoever had a replaced key could rotate it before its owner, until [governance had to approve](replaced-key-takes-over-its-wallet.md). A change that nobody repeats stays lost.

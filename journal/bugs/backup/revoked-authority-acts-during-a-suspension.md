@@ -14,7 +14,7 @@
 
 **Tests.** `RevokedAuthorityCannotUndoAFreezeOfTheBackup` and `ReplacedKeyInstallsNoRecoveryAccountThatOutlastsTheRotation` failed without the fix. The model fails as `suspension_early_unfreeze`.
 
-**Cost.** A lost capture that needs a lost unfreeze can be repeated only after the resumption. If its reservation has expired by then, the payer is refunded: `LostCaptureOfAnUnfrozenPayerCanBeRepeated` is expected to fail.
+**Cost**, until [an approved unfreeze could execute](lost-capture-needs-a-lost-unfreeze.md). A lost capture that needs a lost unfreeze can be repeated only after the resumption. If its reservation has expired by then, the payer is refunded: `LostCaptureOfAnUnfrozenPayerCanBeRepeated` is expected to fail.
 The state does not record whether the revocations have been repeated, so no rule can tell that unfreeze from a revoked authority's. A failed capture is reported to its resolver; the unfreeze was silent.
 
 **Open.** A replaced key can still remove the wallet's recovery wallet, and a revoked registrar can open wallets until its revocation is repeated. Both follow from the rule, and were not run.

@@ -7,6 +7,8 @@ clients out, and only if the operator installed it. A [review](../../reviews/res
 
 ## Rule
 
+> Later: key changes, captures and voids [need governance's approval](approvals-during-a-suspension.md), with which every kind executes.
+
 A start with `suspends_payments` skips transfers, issuances, redemptions, reservations, [unfreezes, new recovery wallets](../../bugs/backup/revoked-authority-acts-during-a-suspension.md), and the request and completion of a key recovery. A skip uses no nonce or id, so the same bytes pay later.
 Everything that withdraws authority executes. So do captures, because their reservations expire. A registry change ends the suspension; a later generation does not.
 

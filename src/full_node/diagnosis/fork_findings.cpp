@@ -75,8 +75,9 @@ std::optional<Finding> find_suspended_payments(std::span<const NodeReport> repor
   const std::vector<std::string> names = list_nodes_with(reports, "payments_suspended", 1);
   if (names.empty()) return std::nullopt;
   return Finding{"payments_suspended",
-                 "A recovery may have lost blocks, and has suspended payments. Repeat the freezes, revocations and key "
-                 "changes of those blocks, then sign and submit \"registry draft --resume-payments\".",
+                 "A recovery may have lost blocks, and has suspended payments. Repeat the freezes and revocations of "
+                 "those blocks, and their key changes and captures with governance's \"transaction approve\". Then "
+                 "sign and submit \"registry draft --resume-payments\".",
                  names};
 }
 

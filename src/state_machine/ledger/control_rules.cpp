@@ -56,6 +56,18 @@ bool exceeds_hot_key_leaves(const Transaction& transaction, const AccountRecord&
          !state.nonce_table.fits_full_tree(sender, get_nonce_range(transaction));
 }
 
+bool exceeds_hot_key_release(const Transaction& transaction, const TransitionContext& context,
+                             const StateReader& state) {
+  const Reservation& reservation = find_resolution(transaction.operation).value().reservation;
+  if (context.rules_version < RulesVersion::version_4 || reservation.payer != transaction.sender) return false;
+  const SignerState* signers =
+      find_signers(state.controls.get_controls(reservation.payer, *state.find_account(reservation.payer)));
+  const auto* capture = find_kind<CaptureReservation>(transaction.operation);
+  const Amount released_amount = reservation.amount - (capture != nullptr ? capture->amount : 0);
+  return signers != nullptr && released_amount > signers->policy.hot_key_limit &&
+         !reaches_threshold(transaction, reservation.payer, transaction.public_key, signers->policy);
+}
+
 bool exceeds_hot_key_limit(const Transaction& transaction, AccountId account_id, const AccountRecord& record,
                            const TransitionContext& context, const StateReader& state) {
   const OptionalControls& controls = state.controls.get_controls(account_id, record);

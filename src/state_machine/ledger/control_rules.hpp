@@ -27,4 +27,9 @@ bool exceeds_hot_key_leaves(const Transaction& transaction, const AccountRecord&
 bool exceeds_hot_key_limit(const Transaction& transaction, AccountId account_id, const AccountRecord& record,
                            const TransitionContext& context, const StateReader& state);
 
+/// Returns true if only the payer's hot key signs the capture or void `transaction`, and that releases more than its
+/// limit, which only the signers can have reserved.
+bool exceeds_hot_key_release(const Transaction& transaction, const TransitionContext& context,
+                             const StateReader& state);
+
 }  // namespace proofledger

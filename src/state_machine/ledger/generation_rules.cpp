@@ -56,14 +56,22 @@ void revert_generation_start(Registry& registry, bool were_payments_suspended) {
 bool awaits_resumed_payments(const Operation& operation) {
   return visit_operation(
       operation, [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return true; },
-      []<ReservationKind Kind>(const Kind&) { return OneOf<Kind, Reserve, ExpireReservation>; },
-      [](const OneOf<RequestRecovery, CompleteRecovery> auto&) { return true; },
-      [](const OneOf<CancelRecovery, SetSigners, OpenRecoverableAccount> auto&) { return false; },
-      [](const SetRecovery& change) { return change.policy.has_value(); },
+      [](const ReservationKind auto&) { return true; },
+      [](const OneOf<RotateKey, SetSigners, SetRecovery, RequestRecovery, CompleteRecovery> auto&) { return true; },
       [](const SetFrozen& freezing) { return !freezing.is_frozen; },
-      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
-                     StartGeneration> auto&) { return false; },
+      [](const OneOf<OpenAccount, OpenRecoverableAccount, CancelNonces, CancelRecovery, ChangeMembership, SaltAccounts,
+                     ChangeRegistry, StartGeneration> auto&) { return false; },
       [](const IdMaintenance auto&) { return false; });
+}
+
+bool has_governance_approval(const Transaction& transaction, const TransitionContext& context) {
+  if (context.membership == nullptr) return false;
+  const auto is_by_governance = [&](const Approval& approval) {
+    return approval.account_id == transaction.sender &&
+           std::ranges::count(context.membership->governance_keys, approval.public_key) != 0;
+  };
+  const auto approval_count = std::ranges::count_if(get_approvals(transaction), is_by_governance);
+  return approval_count != 0 && approval_count >= context.membership->governance_threshold;
 }
 
 AccountId find_first_target(const Transaction& transaction, AccountId first_account) {

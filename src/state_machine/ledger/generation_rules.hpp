@@ -29,10 +29,12 @@ void apply_generation_start(Registry& registry, const GenerationStart& start, co
                             uint32_t account_count);
 void revert_generation_start(Registry& registry, bool were_payments_suspended);
 
-/// Returns true if `operation` is skipped while payments are suspended. Everything that withdraws authority executes,
-/// and so do captures and voids, which resolvers repeat before anything expires. An unfreeze or a new recovery account
-/// does not: it would outlast the repeated revocation of its sender's role or key.
+/// Returns true if `operation` moves or releases funds, or changes who controls an existing account. A lost block may
+/// have revoked the sender's key or role, so while payments are suspended, it needs has_governance_approval().
 bool awaits_resumed_payments(const Operation& operation);
+/// Returns true if the threshold of the block's governance keys is among the approvals for the sender of `transaction`,
+/// which has passed has_valid_approvals().
+bool has_governance_approval(const Transaction& transaction, const TransitionContext& context);
 
 /// Returns the lowest id from `first_account` on, other than the sender's, that `transaction` affects if it applies, or
 /// UINT32_MAX. A sender proves by its key which account it means; any other account is named only by its id.

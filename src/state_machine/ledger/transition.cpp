@@ -297,7 +297,8 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       find_first_target(transaction, context.certified_account_count) < context.account_count) [[unlikely]] {
     return SkipReason::account_not_certified;
   }
-  if (state.registry.are_payments_suspended() && awaits_resumed_payments(transaction.operation)) [[unlikely]] {
+  if (state.registry.are_payments_suspended() && awaits_resumed_payments(transaction.operation) &&
+      !has_governance_approval(transaction, context)) [[unlikely]] {
     return SkipReason::payments_suspended;
   }
   return visit_operation(
@@ -328,7 +329,9 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       },
       [&](const OneOf<CaptureReservation, VoidReservation> auto&) {
         const Outcome outcome = evaluate_resolution(transaction, context, state);
-        return outcome == Outcome::applied ? evaluate_postings(transaction, context, state) : outcome;
+        if (outcome != Outcome::applied) return outcome;
+        return exceeds_hot_key_release(transaction, context, state) ? Outcome::hot_key_limit_reached
+                                                                    : evaluate_postings(transaction, context, state);
       },
       [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
       [&](const OpenRecoverableAccount& opening) {

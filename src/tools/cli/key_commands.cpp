@@ -33,6 +33,20 @@ CommandOutput describe_key(const KeySeed& seed) {
   return {.json = {{"public_key", format_public_key(SigningKey(seed).get_public_key())}}};
 }
 
+/// Fails with the commands that rotate with the approval of governance, if the rotation needs that.
+Status check_payments_resumed(const RotationOptions& options, const WalletSession& session, const PublicKey& new_key) {
+  const Result<RegistryAnswer> answer = session.client->prove_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  if (!answer->proof.registry.are_payments_suspended()) return {};
+  return make_error(
+      "payments_suspended",
+      "payments are suspended after a restore, so governance must approve the new key. Run \"wallet signers remove "
+      "--wallet {} --public-key {} --draft FILE\". Governance then runs \"transaction approve FILE\", and you "
+      "\"transaction sign FILE --key-file {}\", both with --wallet and --kind set_signers, and \"transaction submit\"",
+      options.wallet.account_id, format_public_key(new_key),
+      get_retired_key_file(options.new_key_file, session.state.account.key).string());
+}
+
 // The new key is on disk before the rotation is signed, and the old file is never touched. Whatever happens, one of the
 // two files has the valid key, and the same command finishes the rotation.
 Result<CommandOutput> run_rotation(const RotationOptions& options, const KeySeed& seed) {
@@ -64,6 +78,7 @@ Result<CommandOutput> run_rotation(const RotationOptions& options, const KeySeed
     PROOFLEDGER_RETURN_IF_ERROR(save_retired_keys(seed, options.wallet.key_file, options.new_key_file));
     print_progress(fmt::format("keep {} with the new key file: a restore of the cluster can lose this rotation",
                                get_retired_key_directory(options.new_key_file).string()));
+    PROOFLEDGER_RETURN_IF_ERROR(check_payments_resumed(options, *session, new_key));
     height = session->wallet.rotate_key(new_key);
   } else if (key_status) {
     return make_error(usage_error_code,

@@ -160,8 +160,9 @@ void append_generation(CommandOutput& output, const GenerationStart& start, cons
       generation.number, generation.lock_height, start.placeholder_count);
   output.text +=
       start.suspends_payments
-          ? "It suspends payments. Repeat the freezes, revocations, key changes and captures of lost blocks, "
-            "then sign and submit \"registry draft --resume-payments\".\n"
+          ? "It suspends payments. Repeat the freezes and revocations of lost blocks, and their key changes and "
+            "captures with governance's \"transaction approve\". Then sign and submit \"registry draft "
+            "--resume-payments\".\n"
           : "It does not suspend payments, so the freezes and revocations of any lost block are void.\n";
   if (generation.suspends_openings) {
     output.text +=

@@ -172,7 +172,8 @@ Status check_consent(const DraftOptions& options, const Transaction& transaction
   const SignerState* signers = find_signers(account.controls);
   if (is_approval) {
     if (signers != nullptr && std::ranges::binary_search(signers->policy.keys, key)) return {};
-    return make_error("wrong_key", "{} is no signer of wallet {}", format_public_key(key), account_id);
+    return make_error("wrong_key", "{} is neither a signer of wallet {} nor a governance key", format_public_key(key),
+                      account_id);
   }
   if (signers == nullptr) return {};
   Transaction candidate = transaction;
@@ -194,11 +195,15 @@ Result<CommandOutput> add_consent(const DraftOptions& options, bool is_approval)
   const SigningKey key(*seed);
   std::optional<Account> account;
   if (!options.is_offline) {
-    const Result<WalletSession> session = open_signing_wallet(options.signer);
+    const Result<WalletSession> session =
+        is_approval ? open_wallet(options.signer) : open_signing_wallet(options.signer);
     PROOFLEDGER_RETURN_IF_ERROR(session);
     if (options.key.idempotency_key && session->state.account.mode != AccountMode::ids)
       return tl::unexpected(make_import_error(account_id));
-    account = session->state.account;
+    // Governance approves while payments are suspended, for any wallet.
+    const std::shared_ptr<const ChainContext> chain = session->client->get_epochs().get_chain();
+    if (!is_approval || std::ranges::count(chain->membership.governance_keys, key.get_public_key()) == 0)
+      account = session->state.account;
   }
   const auto connection = connect_unless_offline(options);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
@@ -306,8 +311,9 @@ void add_transaction_commands(CommandLine& command_line) {
   add_connection_options(review, options->signer.connection);
   review.add_flag("--offline", options->is_offline, offline_description);
 
-  CLI::App& approve = add_command("approve", "Add the approval of one of a wallet's signers, before any wallet signs",
-                                  [](const DraftOptions& given) { return add_consent(given, /*is_approval=*/true); });
+  CLI::App& approve =
+      add_command("approve", "Add the approval of a wallet's signer or of governance, before any wallet signs",
+                  [](const DraftOptions& given) { return add_consent(given, /*is_approval=*/true); });
   CLI::App& sign = add_command("sign", "Add one wallet's signature",
                                [](const DraftOptions& given) { return add_consent(given, /*is_approval=*/false); });
   for (CLI::App* command : {&approve, &sign}) {
