@@ -95,6 +95,27 @@ class BlockStoreTest : public testing::Test {
   Blocks all_blocks;
 };
 
+TEST_F(BlockStoreTest, BlockThatWasDamagedInMemoryIsNotStored) {
+  const std::vector<std::function<void(OrderedBlock&, Block&)>> damages{
+      [](OrderedBlock&, Block& block) { block.transactions[0].sender ^= 1; },
+      [](OrderedBlock&, Block& block) { block.transactions.back().signature.bytes[9] ^= 1; },
+      [](OrderedBlock&, Block& block) { block.descriptor.timestamp_ms ^= 1; },
+      [](OrderedBlock&, Block& block) { block.ordering_id.bytes[0] ^= 1; },
+      [](OrderedBlock& ordered, Block&) { ordered.batches[0].position.sequence ^= 1; },
+      [](OrderedBlock& ordered, Block&) { ordered.batches[0].signature.bytes[0] ^= 1; },
+      [](OrderedBlock& ordered, Block&) { ordered.batches[0].transaction_count ^= 4; }};
+  const OrderedBlockPtr stored = make_block(1);
+  open_store(disk)->append_blocks(Blocks{stored});
+  for (const auto& damage : damages) {
+    const auto ordered = std::make_shared<OrderedBlock>(*make_block(2, 0, 100));
+    const auto block = std::make_shared<Block>(*ordered->block);
+    ordered->block = block;
+    damage(*ordered, *block);
+    EXPECT_THROW(open_store(disk)->append_blocks(Blocks{ordered}), IoError);
+    EXPECT_EQ(open_store(disk)->list_blocks(1), get_sorted_keys({stored}));
+  }
+}
+
 TEST_F(BlockStoreTest, PrunesOnlyWholeSegmentsAndListsAcrossGaps) {
   const Blocks blocks{make_block(1), make_block(segment_height_count + 1), make_block(5000 * segment_height_count)};
   const auto store = open_store(disk);

@@ -42,6 +42,23 @@ std::vector<Transaction> read_groups(Reader& reader, size_t count, uint32_t form
   return transactions;
 }
 
+Result<BlockData> decode_block_data(ByteSpan payload, uint32_t format_version) {
+  Reader reader(payload);
+  reader.read<BlockRecordPrefix>();
+  reader.read<std::vector<uint32_t>>();
+  const std::vector<Transaction> block_transactions = read_groups(reader, reader.read<uint32_t>(), format_version);
+  BlockData data{.descriptor = reader.read<BlockDescriptor>()};
+  const auto headers = reader.read<std::vector<BatchHeader>>();
+  PROOFLEDGER_RETURN_IF_ERROR(reader.finish());
+  std::span<const Transaction> remaining = block_transactions;
+  for (const BatchHeader& header : headers) {
+    const auto transactions = remaining.first(std::min<size_t>(header.transaction_count, remaining.size()));
+    data.batches.push_back({header.position, {transactions.begin(), transactions.end()}, header.signature});
+    remaining = remaining.subspan(transactions.size());
+  }
+  return data;
+}
+
 }  // namespace
 
 Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& ordered, uint32_t format_version) {
@@ -69,20 +86,20 @@ Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& o
 }
 
 Result<OrderedBlockPtr> decode_block_record(ByteSpan payload, uint32_t format_version) {
-  Reader reader(payload);
-  reader.read<BlockRecordPrefix>();
-  reader.read<std::vector<uint32_t>>();
-  const std::vector<Transaction> block_transactions = read_groups(reader, reader.read<uint32_t>(), format_version);
-  BlockData data{.descriptor = reader.read<BlockDescriptor>()};
-  const auto headers = reader.read<std::vector<BatchHeader>>();
-  PROOFLEDGER_RETURN_IF_ERROR(reader.finish());
-  std::span<const Transaction> remaining = block_transactions;
-  for (const BatchHeader& header : headers) {
-    const auto transactions = remaining.first(std::min<size_t>(header.transaction_count, remaining.size()));
-    data.batches.push_back({header.position, {transactions.begin(), transactions.end()}, header.signature});
-    remaining = remaining.subspan(transactions.size());
+  return decode_block_data(payload, format_version).and_then([](BlockData&& data) {
+    return assemble_block(std::move(data));
+  });
+}
+
+Status verify_block_record(ByteSpan payload, uint32_t format_version, const BlockKey& key) {
+  auto data = decode_block_data(payload, format_version);
+  PROOFLEDGER_RETURN_IF_ERROR(data);
+  Manifest manifest{.descriptor = data->descriptor};
+  for (Batch& batch : data->batches) manifest.batch_hashes.push_back(hash_batch(std::move(batch))->hash);
+  if (Reader(payload).read<BlockRecordPrefix>().key != key || manifest.compute_key() != key) {
+    return make_error("corrupt", "the descriptor of block {} does not have its ordering id", key.height);
   }
-  return assemble_block(std::move(data));
+  return validate_manifest(manifest);
 }
 
 Result<std::vector<Transaction>> read_record_transactions(const PayloadReader& read_payload, uint32_t format_version,

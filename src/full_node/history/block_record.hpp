@@ -23,6 +23,8 @@ struct BlockRecordPrefix {
 Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& ordered, uint32_t format_version);
 /// Checks the data against the record's descriptor.
 Result<OrderedBlockPtr> decode_block_record(ByteSpan payload, uint32_t format_version);
+/// Fails unless `payload` has the data that `key` commits to. Unlike decode_block_record(), it builds no block.
+Status verify_block_record(ByteSpan payload, uint32_t format_version, const BlockKey& key);
 /// Returns exactly `size` bytes of a payload, from `offset` on.
 using PayloadReader = std::function<Result<Bytes>(uint64_t offset, uint64_t size)>;
 /// See BlockStore::read_transactions().

@@ -102,8 +102,10 @@ void BlockSegment::append_blocks(std::span<const OrderedBlockPtr> blocks) {
   OffsetMap new_offsets;
   for (const OrderedBlockPtr& ordered : blocks) {
     const BlockKey key = ordered->block->get_key();
-    new_offsets[key] = block_log_.append_record(
-        encode_block_record({key, committed_size_}, *ordered, block_log_.get_format_version()));
+    const uint32_t format_version = block_log_.get_format_version();
+    new_offsets[key] = block_log_.append_verified_record(
+        encode_block_record({key, committed_size_}, *ordered, format_version),
+        [&](ByteSpan payload) { return verify_block_record(payload, format_version, key); });
   }
   commit_blocks(new_offsets);
 }

@@ -22,7 +22,7 @@ class BlockStore {
 
   /// Appends `blocks` and syncs once for each segment that they fall in. A block that was stored before is superseded,
   /// which repairs a corrupt copy. Throws DataDeletedError if another process has deleted or replaced the open file of
-  /// such a segment, unless all its heights are finalized.
+  /// such a segment, unless all its heights are finalized. Throws IoError if a block no longer matches its key.
   virtual void append_blocks(std::span<const OrderedBlockPtr> blocks) = 0;
   /// No attestation depends on the blocks up to `height`. If the file of a segment with no higher heights is deleted or
   /// replaced, the store continues with what its path names.

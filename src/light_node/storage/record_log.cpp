@@ -50,6 +50,14 @@ void for_each_fragment(size_t payload_size, Copy copy) {
   }
 }
 
+Bytes extract_payload(Bytes frames, size_t payload_size) {
+  for_each_fragment(payload_size, [&](size_t frames_offset, size_t destination_offset, size_t size) {
+    std::memmove(&frames[destination_offset], &frames[frames_offset], size);
+  });
+  frames.resize(payload_size);
+  return frames;
+}
+
 /// Returns false unless the frame at `offset` starts a record of a valid size.
 bool read_first_frame(const File& file, uint64_t offset, std::span<uint8_t> frame) {
   return file.read_at(offset, frame) == frame_size && frame[0] == record_start_tag &&
@@ -184,6 +192,17 @@ uint64_t RecordLog::append_record(ByteSpan payload) {
   return offset;
 }
 
+uint64_t RecordLog::append_verified_record(ByteSpan payload, const std::function<Status(ByteSpan)>& verify_payload) {
+  const uint64_t offset = end_offset_;
+  const Bytes frames = encode_frames(offset, payload);
+  if (const Status status = verify_payload(extract_payload(frames, payload.size())); !status) {
+    throw IoError(fmt::format("a record for {} was damaged in memory; test the memory of this host: {}", path_.string(),
+                              status.error().message));
+  }
+  write_frames(offset, frames);
+  return offset;
+}
+
 // Logs grow by up to 150 MB/s and are rarely read. Recycling their pages is four times cheaper than taking new ones in
 // a virtual machine, and leaves the cache to the index. See journal/decisions/ordering/data-path.md.
 void RecordLog::sync() {
@@ -194,6 +213,10 @@ void RecordLog::sync() {
 }
 
 void RecordLog::write_record(uint64_t offset, ByteSpan payload) {
+  write_frames(offset, encode_frames(offset, payload));
+}
+
+Bytes RecordLog::encode_frames(uint64_t offset, ByteSpan payload) const {
   PROOFLEDGER_ASSERT(payload.size() <= payload_size_max, "payload has {} bytes, the limit is {}", payload.size(),
                      payload_size_max);
   Bytes frames(compute_record_size(payload.size()));
@@ -203,6 +226,10 @@ void RecordLog::write_record(uint64_t offset, ByteSpan payload) {
     std::memcpy(&frames[frames_offset], &payload[source_offset], size);
   });
   store_integer(frames, checksum_offset, compute_checksum(offset, frames));
+  return frames;
+}
+
+void RecordLog::write_frames(uint64_t offset, ByteSpan frames) {
   file_->write_at(offset, frames);
   end_offset_ = std::max(end_offset_, offset + frames.size());
 }
@@ -243,11 +270,8 @@ std::optional<Record> RecordLog::try_read_record(uint64_t offset) const {
   // Scrubbing reads all large records, and would otherwise undo the evictions of sync().
   if (frames.size() >= evicted_record_size_min && end_offset + cached_size_min <= file_->get_size())
     file_->evict_from_cache(offset - (offset % eviction_size), (offset % eviction_size) + frames.size());
-  for_each_fragment(payload_size, [&](size_t frames_offset, size_t destination_offset, size_t size) {
-    std::memmove(&frames[destination_offset], &frames[frames_offset], size);
-  });
-  frames.resize(payload_size);
-  return Record{.offset = offset, .end_offset = end_offset, .payload = std::move(frames)};
+  return Record{
+      .offset = offset, .end_offset = end_offset, .payload = extract_payload(std::move(frames), payload_size)};
 }
 
 void RecordLog::copy_to_path(FileSystem& file_system) const {

@@ -4,6 +4,7 @@
 // frame is a tag that says whether a record starts there, and never holds payload. A scan that resumes after corruption
 // tests only the tags, so a payload that imitates a record is never taken for one. See docs/internals/storage.md.
 
+#include <functional>
 #include <optional>
 
 #include "chain/block_header.hpp"
@@ -63,6 +64,9 @@ class RecordLog {
 
   /// Returns the offset of the new record, which is durable after sync().
   uint64_t append_record(ByteSpan payload);
+  /// Like append_record(), but writes nothing and throws IoError unless `verify_payload` accepts the bytes that the
+  /// checksum covers. It runs once the checksum is computed, so damage in memory fails one of the two.
+  uint64_t append_verified_record(ByteSpan payload, const std::function<Status(ByteSpan)>& verify_payload);
   /// Replaces the frames at `offset`, a multiple of frame_size. Beyond the end of the file it leaves empty frames.
   void write_record(uint64_t offset, ByteSpan payload);
   /// Fills the last page with empty frames, so that a torn later write cannot damage the records before it.
@@ -108,6 +112,8 @@ class RecordLog {
   /// Writes the header with the format version under which a record is intact, or else that of `identity`.
   void write_header(const FileIdentity& identity, uint32_t oldest_version);
   uint64_t compute_checksum(uint64_t offset, ByteSpan frames) const;
+  Bytes encode_frames(uint64_t offset, ByteSpan payload) const;
+  void write_frames(uint64_t offset, ByteSpan frames);
   std::optional<Record> try_read_record(uint64_t offset) const;
 
   std::unique_ptr<File> file_;
