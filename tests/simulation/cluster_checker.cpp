@@ -12,6 +12,8 @@ namespace {
 
 /// Far above any workload here, so that only a message loop reaches it.
 constexpr uint64_t interval_message_count_max = 20'000;
+/// A status is costly, and an accusation lasts until its producer restarts or the epoch ends.
+constexpr uint64_t checks_per_accusation_check = 20;
 
 /// Returns true if the producer slot `index` holds an archive in `first_epoch` or a later one.
 bool is_archive_since(const EpochPlan& plan, uint32_t index, Epoch first_epoch) {
@@ -64,6 +66,7 @@ void ClusterChecker::schedule_check() {
   simulator_.schedule(check_interval, [this] {
     interval_message_count_ = 0;
     check_members();
+    if (++check_count_ % checks_per_accusation_check == 0) check_accusations();
     shards_.check_deletions(simulator_.get_time());
     schedule_check();
   });
@@ -241,6 +244,20 @@ void ClusterChecker::check_rejected_messages() {
     if (error.code == "overlay_full" && is_fallback_link(sender->get_id(), receiver->get_id())) continue;
     PROOFLEDGER_CHECK(!is_honest(*sender) || !is_honest(*receiver), "{} rejected a message of the honest {}: {} ({})",
                       format_node_id(receiver->get_id()), format_node_id(sender->get_id()), error.message, error.code);
+  }
+}
+
+void ClusterChecker::check_accusations() const {
+  for (const ClusterMember& reporter : members_) {
+    if (reporter.get_id().role != NodeRole::producer || reporter.is_byzantine || !reporter.host.is_running()) continue;
+    NodeStatus status = reporter.get_status();
+    for (const NodeId accused : status.node_lists["faulty_producers"]) {
+      const auto has_lied = [&](const ClusterMember& member) {
+        return member.get_id() == accused && member.is_byzantine;
+      };
+      PROOFLEDGER_CHECK(std::ranges::any_of(members_, has_lied), "{} reports the honest {} as faulty",
+                        format_node_id(reporter.get_id()), format_node_id(accused));
+    }
   }
 }
 

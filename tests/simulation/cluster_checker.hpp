@@ -58,6 +58,8 @@ class ClusterChecker {
   /// Admission control may close such a link, but never one to a home upstream.
   bool is_fallback_link(NodeId subscriber, NodeId upstream) const;
   void check_rejected_messages();
+  /// Checks that no honest producer lists an honest one in `faulty_producers`.
+  void check_accusations() const;
   void check_headers(const ClusterMember& member, const HeaderStore& store);
   /// Checks that archives hold the blocks that a producer has pruned.
   void check_pruned_blocks(const ClusterMember& member, Height pruned_height);
@@ -86,6 +88,7 @@ class ClusterChecker {
   Height checked_pruned_height_ = 0;
   size_t checked_rejection_count_ = 0;
   uint64_t interval_message_count_ = 0;
+  uint64_t check_count_ = 0;
 };
 
 }  // namespace proofledger

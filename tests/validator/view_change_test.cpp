@@ -170,6 +170,42 @@ TEST_F(ViewChangeTest, TipWithoutExtensionGetsNoVote) {
   EXPECT_EQ(get_leader(), "producer-1");
 }
 
+// Validators sign each Join of a view, so whoever sees their votes can assemble a certificate for any of them.
+TEST_F(ViewChangeTest, CertificateOfAnotherJoinDoesNotMakeTheLeaderFaulty) {
+  const NodeId misled = make_producer_id(3);
+  bool is_replaced = false;
+  const auto replace_base = [&](NodeId receiver, ConsensusMessage& message) {
+    if (auto* certificate = std::get_if<ViewCertificate>(&message); certificate != nullptr && receiver == misled) {
+      --certificate->join.base_rank.round;
+      certificate->aggregate =
+          cluster.chain.make_aggregate_signature(hash_join(cluster.chain.get_context().chain_id, certificate->join));
+      is_replaced = true;
+    }
+    return true;
+  };
+  cluster.filters[make_producer_id(1)] = cluster.filters[make_producer_id(2)] = replace_base;
+  cluster.get_producer_host(0).crash();
+  cluster.run_load(1s);
+  ASSERT_TRUE(is_replaced);
+  EXPECT_EQ(cluster.get_status(misled).node_lists["faulty_producers"], std::vector<NodeId>());
+  EXPECT_TRUE(cluster.wait_until_final(5s));
+}
+
+// A proposal can commit blocks without an extension if a certificate that it overtakes has finalized them.
+TEST_F(ViewChangeTest, BlocksThatAProducerCannotVerifyDoNotMakeTheLeaderFaulty) {
+  cluster.filters[make_producer_id(0)] = [&](NodeId receiver, ConsensusMessage& message) {
+    if (auto* signed_proposal = std::get_if<SignedProposal>(&message);
+        signed_proposal != nullptr && receiver == make_producer_id(3)) {
+      signed_proposal->proposal.extension.reset();
+      *signed_proposal = sign_proposal(cluster.chain.get_context(), cluster.chain.get_signing_key(make_producer_id(0)),
+                                       signed_proposal->proposal);
+    }
+    return true;
+  };
+  cluster.run_load(500ms);
+  EXPECT_EQ(cluster.get_status(make_producer_id(3)).node_lists["faulty_producers"], std::vector<NodeId>());
+}
+
 TEST_F(ViewChangeTest, LeaderThatLeavesBlocksOutIsReplaced) {
   cluster.get_producer(0).alter_extension = [](std::optional<ChainExtension>& extension) { extension.reset(); };
   cluster.add_blocks(1);

@@ -250,11 +250,16 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     on_finalized_();
   }
 
-  void on_proposal_rejected(View view, const Error& error) override {
+  void on_proposal_rejected(View view, const Error& error, RejectionBasis basis) override {
     ++rejected_proposal_count_;
-    faulty_leaders_.insert(make_producer_id(context_.chain.get_leader(view)));
+    const bool is_leader_faulty = basis == RejectionBasis::proposal;
+    if (is_leader_faulty) faulty_leaders_.insert(make_producer_id(context_.chain.get_leader(view)));
     context_.runtime.logger.warn("rejected a proposal of view {}: {}: {}", view, error.code, error.message);
-    if (view == pacemaker_.get_view()) pacemaker_.suspect_leader("the leader signed an invalid proposal", true);
+    if (view == pacemaker_.get_view()) {
+      pacemaker_.suspect_leader(
+          is_leader_faulty ? "the leader signed an invalid proposal" : "this producer cannot verify its proposal",
+          true);
+    }
     schedule_update(0ms);
   }
 

@@ -74,7 +74,7 @@ class AggregatorEngine final : public ConsensusEngine, private FollowerListener 
   void on_finalized(const FinalityProof&) override { on_finalized_(); }
 
   // The producers judge the leader.
-  void on_proposal_rejected(View, const Error&) override {}
+  void on_proposal_rejected(View, const Error&, RejectionBasis) override {}
 
   Status on_votes(NodeId peer, const VoteBatch& batch) override { return summer_.add_vote(peer.index, batch); }
 

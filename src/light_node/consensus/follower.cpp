@@ -32,13 +32,12 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
           [this] { return listener_.try_discard_chain(); }),
       header_repairer_(context, header_store),
       certificate_verifier_(context),
-      proposals_(
-          {.context = context,
-           .verifier = verifier,
-           .headers = headers_,
-           .finality = finality_,
-           .on_job_finished = [this] { update_state(); },
-           .on_rejected = [this](View view, const Error& error) { listener_.on_proposal_rejected(view, error); }}),
+      proposals_({.context = context,
+                  .verifier = verifier,
+                  .headers = headers_,
+                  .finality = finality_,
+                  .on_job_finished = [this] { update_state(); },
+                  .on_rejected = std::bind_front(&FollowerListener::on_proposal_rejected, &listener_)}),
       aggregator_(
           {.runtime = context.runtime,
            .chain = context.chain,
@@ -227,7 +226,11 @@ void Follower::adopt_proposal(NodeId source, SignedProposal proposal, const Vote
   if (vote.rank > certificates_.get_highest_rank()) aggregator_.open_ballot(entry->digest, source == context_.self);
   verify_certificate(entry->signed_proposal.proposal.justify, [this, entry](const QuorumCertificate* justify) {
     if (justify == nullptr) {
-      proposals_.reject_entry(*entry, {"justify_invalid", "the justify is not a valid quorum certificate"});
+      // A certificate with valid signatures is refused only for a conflict with this node's final headers.
+      const bool is_signed = certificate_verifier_.is_verified(
+          hash_vote(context_.chain.chain_id, entry->signed_proposal.proposal.justify.vote));
+      proposals_.reject_entry(*entry, {"justify_invalid", "the justify is not a valid quorum certificate"},
+                              is_signed ? RejectionBasis::local_state : RejectionBasis::proposal);
       return;
     }
     entry->justify = *justify;
@@ -258,7 +261,13 @@ void Follower::adopt_quorum(const Hash& digest, const AggregateSignature& aggreg
       std::ranges::find(get_proposals(), digest, [](const auto& item) { return item.second->digest; });
   if (join != nullptr) {
     certificate_verifier_.add_verified(digest, aggregate);
-    adopt_view_certificate(context_.self, ViewCertificate{*join, aggregate});
+    // Several Joins of a view can get a quorum, and the leader proposes on the base of the first that it learns of.
+    const ViewCertificate certificate{*join, aggregate};
+    if (const NodeId leader = make_producer_id(context_.chain.get_leader(join->view)); leader == context_.self) {
+      adopt_view_certificate(context_.self, certificate);
+    } else {
+      context_.send(leader, certificate);
+    }
   } else if (proposal != get_proposals().end()) {
     record_trace_event("quorum_reached", get_trace_key(digest.bytes));
     proposal->second->held_quorum = aggregate;

@@ -30,8 +30,8 @@ class FollowerListener {
   virtual void on_finalized(const FinalityProof& /*proof*/) {}
   /// Two headers are final at one height. Returns false to abort. It can run in the constructor of the Follower.
   virtual bool try_discard_chain() { return false; }
-  /// The leader of `view` signed an invalid proposal.
-  virtual void on_proposal_rejected(View view, const Error& error) = 0;
+  /// This node cannot vote for a proposal that the leader of `view` has signed.
+  virtual void on_proposal_rejected(View view, const Error& error, RejectionBasis basis) = 0;
   /// Both are signed by the leader, for one rank.
   virtual void on_equivocation(const SignedProposal& /*first*/, const SignedProposal& /*second*/) {}
   /// Called once for each authentic heartbeat.

@@ -166,7 +166,10 @@ Status Follower::handle_proposal(NodeId peer, SignedProposal proposal) {
     }
     listener_.on_equivocation(first->signed_proposal, proposal);
   } else if (!shape) {
-    listener_.on_proposal_rejected(rank.view, shape.error());
+    const bool has_other_base =
+        vote.justify_rank.view < rank.view && vote.justify_rank != view_certificate_->join.base_rank;
+    listener_.on_proposal_rejected(rank.view, shape.error(),
+                                   has_other_base ? RejectionBasis::local_state : RejectionBasis::proposal);
   } else {
     adopt_proposal(peer, std::move(proposal), vote);
     listener_.on_proposal_delivered(peer, /*is_first_copy=*/true);

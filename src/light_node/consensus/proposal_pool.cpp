@@ -36,10 +36,10 @@ void ProposalPool::add_entry(const std::shared_ptr<Entry>& entry) {
   for (const BlockHeader& header : extension->headers) dependencies_.headers.add_header(header);
 }
 
-void ProposalPool::reject_entry(Entry& entry, const Error& error) {
+void ProposalPool::reject_entry(Entry& entry, const Error& error, RejectionBasis basis) {
   if (entry.stage == Stage::rejected) return;
   entry.stage = Stage::rejected;
-  dependencies_.on_rejected(entry.vote.rank.view, error);
+  dependencies_.on_rejected(entry.vote.rank.view, error, basis);
 }
 
 void ProposalPool::advance() {
@@ -69,7 +69,7 @@ void ProposalPool::verify_entry_extension(const std::shared_ptr<Entry>& entry) {
       },
       [this, &extension, entry](const Status& status) {
         if (!status) {
-          reject_entry(*entry, status.error());
+          reject_entry(*entry, status.error(), RejectionBasis::proposal);
           return;
         }
         for (const BlockHeader& header : extension.headers)
@@ -93,7 +93,7 @@ void ProposalPool::link_entry(Entry& entry) {
     const auto earlier = entries_.find(round);
     if (earlier == entries_.end() || earlier->second->stage < Stage::extension_verified) return;
   }
-  reject_entry(entry, status.error());
+  reject_entry(entry, status.error(), RejectionBasis::local_state);
 }
 
 }  // namespace proofledger

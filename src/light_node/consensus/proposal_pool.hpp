@@ -7,6 +7,13 @@
 
 namespace proofledger {
 
+enum class RejectionBasis : uint8_t {
+  /// Every node rejects the signed proposal, so its leader is faulty.
+  proposal,
+  /// It does not fit this node's view certificate or headers, which can differ from an honest leader's.
+  local_state,
+};
+
 /// The recent proposals of the active view. It verifies their extensions, and links their tips to their justifies.
 class ProposalPool {
  public:
@@ -36,8 +43,7 @@ class ProposalPool {
     FinalityTracker& finality;
     /// Called when a verification job has finished, so that advance() can make progress.
     std::function<void()> on_job_finished;
-    /// The proposal is signed by its leader, so the error is the leader's fault.
-    std::function<void(View, const Error&)> on_rejected;
+    std::function<void(View, const Error&, RejectionBasis)> on_rejected;
   };
 
   explicit ProposalPool(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
@@ -47,7 +53,7 @@ class ProposalPool {
   bool is_full() const;
   /// `entry` must be signed by the leader, for a round that has no entry.
   void add_entry(const std::shared_ptr<Entry>& entry);
-  void reject_entry(Entry& entry, const Error& error);
+  void reject_entry(Entry& entry, const Error& error, RejectionBasis basis);
   /// Removes the entries below `round`.
   void remove_below(uint64_t round) { entries_.erase(entries_.begin(), entries_.lower_bound(round)); }
   void clear() { entries_.clear(); }

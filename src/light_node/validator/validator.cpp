@@ -145,7 +145,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   bool try_discard_chain() override { return discarder_.try_start_discard(); }
 
-  void on_proposal_rejected(View view, const Error& error) override {
+  void on_proposal_rejected(View view, const Error& error, RejectionBasis) override {
     context_.runtime.logger.warn("rejected a proposal of view {}: {}: {}", view, error.code, error.message);
     count_rejection(error);
   }

@@ -66,6 +66,24 @@ TEST_F(AggregatorTest, ValidatorsUseTheAggregatorOfTheirSiteAndGetEachProposalOn
   EXPECT_EQ(cluster.get_leader().get_number("live_aggregator_count"), 4);
 }
 
+// A leader can send several Joins for one view, and other collectors can get a quorum for another than the leader does.
+TEST_F(AggregatorTest, OnlyTheLeaderSelectsTheViewCertificate) {
+  std::map<View, NodeId> first_senders;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (!is_consensus_message<ViewCertificate>(message)) return;
+    const View view = decode_alternative<ConsensusMessage, ViewCertificate>(*message.bytes)->join.view;
+    if (message.receiver.get_id() != make_producer_id(cluster.get_chain().get_leader(view)))
+      first_senders.emplace(view, message.sender.get_id());
+  });
+  for (uint32_t index = 0; index < 4; ++index)
+    cluster.get_network().partition({&get_aggregator(index).host}, {&get_successor().host});
+  cluster.get_leader().restart();
+  cluster.wait_until_ready();
+  EXPECT_FALSE(first_senders.empty());
+  for (const auto& [view, sender] : first_senders)
+    EXPECT_EQ(sender, make_producer_id(cluster.get_chain().get_leader(view)));
+}
+
 TEST_F(AggregatorTest, RelaysCarryEverySixteenthRoundWhileSumsSuffice) {
   cluster.run_for(3s);
   uint64_t vote_count = 0;
