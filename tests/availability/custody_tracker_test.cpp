@@ -26,6 +26,18 @@ class CustodyTrackerTest : public testing::Test {
     for (const uint32_t index : {1, 2}) ASSERT_TRUE(receive_attestation(index, height, index));
   }
 
+  /// Attests a block at height 3 that has a membership change.
+  void attest_change() {
+    const Transaction change{.operation = ChangeMembership()};
+    const OrderedBlockPtr block =
+        create_block(get_key(2), 0, std::vector{seal_batch(chain.get_context().chain_id, key, {}, {change})});
+    tree.add_data(block);
+    tree.select_tip(block->block->get_key());
+    for (Height height = 1; height <= 3; ++height) tree.mark_durable(tree.get_key(height));
+    tracker.start_attesting();
+    tracker.update();
+  }
+
   TestChain chain;
   Simulator simulator{1};
   Runtime& runtime = simulator.add_host(make_producer_id(0)).start_runtime();
@@ -38,14 +50,7 @@ class CustodyTrackerTest : public testing::Test {
 };
 
 TEST_F(CustodyTrackerTest, ChangeOnADroppedForkDelaysNoReadAfterItsEpoch) {
-  const Transaction change{.operation = ChangeMembership()};
-  const OrderedBlockPtr block =
-      create_block(get_key(2), 0, std::vector{seal_batch(chain.get_context().chain_id, key, {}, {change})});
-  tree.add_data(block);
-  tree.select_tip(block->block->get_key());
-  for (Height height = 1; height <= 3; ++height) tree.mark_durable(tree.get_key(height));
-  tracker.start_attesting();
-  tracker.update();
+  attest_change();
   ASSERT_EQ(tracker.get_change_height(), 3U);
 
   // A reader that is still in the previous epoch must wait for its last block.
@@ -54,6 +59,25 @@ TEST_F(CustodyTrackerTest, ChangeOnADroppedForkDelaysNoReadAfterItsEpoch) {
   context.chain = next_chain;
   tracker.start_epoch();
   EXPECT_EQ(tracker.get_change_height(), 1U);
+}
+
+TEST_F(CustodyTrackerTest, ChangeDelaysReadsOnlyUntilAConflictingBlockIsFinal) {
+  attest_change();
+  tree.select_tip(get_key(1));
+  tree.append_final(get_key(1));
+  tracker.update();
+  // A faulty leader can still finalize it.
+  EXPECT_EQ(tracker.get_change_height(), 3U);
+  tree.append_final(create_block(get_key(1), 12345, {})->block->get_key());
+  tracker.update();
+  EXPECT_EQ(tracker.get_change_height(), 0U);
+}
+
+TEST_F(CustodyTrackerTest, FinalChangeStaysInTheChangeHeight) {
+  attest_change();
+  for (Height height = 1; height <= 3; ++height) tree.append_final(BlockKey(tree.get_key(height)));
+  tracker.update();
+  EXPECT_EQ(tracker.get_change_height(), 3U);
 }
 
 TEST_F(CustodyTrackerTest, AttestsOnlyWhenTheBlockAndAllAncestorsAreDurable) {

@@ -7,7 +7,6 @@
 namespace proofledger {
 namespace {
 
-constexpr Height download_window = 32;
 /// A live block's batches are usually on their way already, and a request would transfer them twice.
 constexpr Duration batch_arrival_timeout = 100ms;
 constexpr Duration first_request_timeout = 250ms;

@@ -21,7 +21,22 @@ void CustodyTracker::start_epoch() {
   for (AttestedChain& chain : attested_chains_) chain.clear();
   certificates_.clear();
   // A change above the epoch's last block was on a dropped fork.
-  change_height_ = std::min(change_height_, context_.chain->base_header.height);
+  passed_change_height_ = std::min(get_change_height(), context_.chain->base_header.height);
+  change_blocks_.clear();
+}
+
+Height CustodyTracker::get_change_height() const {
+  return std::max(passed_change_height_, change_blocks_.empty() ? 0 : change_blocks_.rbegin()->height);
+}
+
+void CustodyTracker::settle_change_blocks() {
+  while (!change_blocks_.empty() && change_blocks_.begin()->height <= tree_.get_final_height()) {
+    passed_change_height_ =
+        std::max(passed_change_height_, change_blocks_.extract(change_blocks_.begin()).value().height);
+  }
+  while (!change_blocks_.empty() && tree_.find_linkage(*change_blocks_.rbegin()).state == Linkage::State::rejected) {
+    change_blocks_.erase(std::prev(change_blocks_.end()));
+  }
 }
 
 void CustodyTracker::update() {
@@ -30,6 +45,7 @@ void CustodyTracker::update() {
   for (AttestedChain& chain : std::span(attested_chains_).first(context_.peers.get_count())) {
     chain.erase(chain.begin(), chain.upper_bound(final_height));
   }
+  settle_change_blocks();
   if (is_attesting_) attest_durable_blocks();
 }
 
@@ -45,7 +61,7 @@ void CustodyTracker::attest_durable_blocks() {
     const OrderedBlockPtr& data = tree_.find_entry(key)->data;
     if (!data || (data->governance_change_count != 0 &&
                   std::ranges::any_of(data->block->transactions, find_membership_change))) {
-      change_height_ = std::max(change_height_, height);
+      change_blocks_.insert(key);
     }
     list.entries.push_back({key, context_.key.sign(hash_custody_claim(*context_.chain, key, list.generation).bytes)});
     add_attestation(context_.self_index, list.entries.back());
@@ -185,11 +201,24 @@ std::vector<BlockKey> CustodyTracker::list_certified_blocks() const {
   return keys;
 }
 
-bool CustodyTracker::can_live_holders_certify() const {
+std::vector<CustodyAttestation> CustodyTracker::list_live_signers() const {
   std::vector<CustodyAttestation> signers;
   for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
     if (context_.peers.is_live(index)) signers.push_back({.producer_index = index});
   }
+  return signers;
+}
+
+bool CustodyTracker::can_live_holders_certify() const {
+  return satisfies_policy(list_live_signers());
+}
+
+bool CustodyTracker::can_certify_next_block() const {
+  const Height available_height = get_available_height();
+  std::vector<CustodyAttestation> signers = list_live_signers();
+  std::erase_if(signers, [&](const CustodyAttestation& signer) {
+    return context_.peers.get_status(signer.producer_index).executed_height + download_window <= available_height;
+  });
   return satisfies_policy(signers);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <map>
 
 #include "availability/peer_table.hpp"
@@ -41,12 +43,15 @@ class CustodyTracker {
   const CustodyCertificate* find_certificate(const BlockKey& key) const;
   /// Returns the height of the highest block of the chain that is certified or final.
   Height get_available_height() const;
-  /// Returns the height of the highest block that this process has attested, on any fork, and that may end an epoch.
-  Height get_change_height() const { return change_height_; }
+  /// Returns the height of the highest block that this process has attested, and that may end an epoch. A block of
+  /// any fork counts until a conflicting one is final.
+  Height get_change_height() const;
   /// Returns the certified blocks of all forks, by descending height.
   std::vector<BlockKey> list_certified_blocks() const;
   /// Returns true if the live holders are enough to form a certificate.
   bool can_live_holders_certify() const;
+  /// Counts only the live holders whose execution lets them store the block after get_available_height().
+  bool can_certify_next_block() const;
   /// Returns the attestations of `key` in this holder's generation, verified or not, by ascending producer_index.
   std::vector<CustodyAttestation> list_attestations(const BlockKey& key) const;
 
@@ -64,6 +69,8 @@ class CustodyTracker {
   uint64_t get_generation() const { return generations_[context_.self_index]; }
   void set_holder_generation(uint32_t holder_index, uint64_t generation);
   const AttestedBlock* find_attestation(uint32_t holder_index, const BlockKey& key) const;
+  /// The attestations have no signatures.
+  std::vector<CustodyAttestation> list_live_signers() const;
   bool satisfies_policy(std::span<const CustodyAttestation> attestations) const;
   /// Returns a certificate without a redundant signer, from the valid ones among `attestations`.
   std::optional<CustodyCertificate> assemble_certificate(const BlockKey& key,
@@ -71,12 +78,15 @@ class CustodyTracker {
                                                          size_t signer_count_min = 0) const;
   void add_certificate(const CustodyCertificate& certificate);
   void attest_durable_blocks();
+  void settle_change_blocks();
   const AttestedBlock& add_attestation(uint32_t holder_index, const AttestationList::Entry& entry);
 
   const HolderContext& context_;
   const BlockTree& tree_;
   Height attested_height_max_ = UINT64_MAX;
-  Height change_height_ = 0;
+  /// The attested blocks that may end an epoch: the highest height that finality has passed, and the blocks above it.
+  Height passed_change_height_ = 0;
+  std::set<BlockKey> change_blocks_;
   bool is_attesting_ = false;
   /// For each holder, this one included, the unfinalized blocks of the chain that it attested last.
   std::vector<AttestedChain> attested_chains_;

@@ -13,6 +13,9 @@
 
 namespace proofledger {
 
+/// A holder fetches and stores this many blocks ahead of its execution.
+inline constexpr Height download_window = 32;
+
 /// The heights [begin, end).
 struct HeightRange {
   Height begin = 0;
@@ -97,6 +100,8 @@ struct HolderStatus {
   std::vector<uint16_t> base_round_trips_ms;
   /// The weight of the transactions of all lanes that wait only for the sender's own threads and disk.
   uint64_t local_backlog = 0;
+  /// The sender stores no block that is over download_window above this height.
+  Height executed_height = 0;
 };
 
 Status validate_holder_status(const HolderStatus& status);

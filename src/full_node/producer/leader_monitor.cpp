@@ -44,7 +44,7 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   const Height available_height = context_.custody.get_available_height();
   const bool is_head_uncertified = leader_head && leader_head->height > tree.get_final_height() &&
                                    (leader_head->height > available_height || !tree.is_on_chain(*leader_head));
-  const bool awaits_custody = is_head_uncertified && context_.custody.can_live_holders_certify();
+  const bool awaits_custody = is_head_uncertified && context_.custody.can_certify_next_block();
   const Duration custody_wait =
       custody_timer_.update(awaits_custody ? std::optional(available_height) : std::nullopt, now);
 

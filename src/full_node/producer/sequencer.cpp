@@ -277,6 +277,7 @@ void Sequencer::broadcast_status(HolderStatus status) {
   delay_meter_.add_measurements(status);
   status.view = view_ ? view_->view : 0;
   status.local_backlog = local_backlog_;
+  status.executed_height = context_.pipeline.get_executed_height();
   status.durable_height = tree_.get_durable_height();
   if (is_leading()) status.head = tree_.get_tip();
   if (const auto* certificate = custody_.find_certificate(tree_.get_key(custody_.get_available_height()))) {

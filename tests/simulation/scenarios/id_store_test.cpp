@@ -322,6 +322,21 @@ TEST_F(LaggingFollowersTest, DoNotBlameTheLeaderForALane) {
   cluster.finish();
 }
 
+TEST_F(LaggingFollowersTest, DoNotBlameTheLeaderForMissingCustody) {
+  const View view = cluster.get_view();
+  // Custody needs one of the two, and each stores a block only once it has executed an earlier one.
+  const HostList followers{&get_follower(cluster, 1).host, &get_follower(cluster, 2).host};
+  for (SimulatedHost* host : followers) {
+    host->settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
+      return queue_name == "id-prefetch" ? Duration(3s) : duration;
+    };
+  }
+  cluster.run_for(12s);
+  EXPECT_EQ(cluster.get_view(), view);
+  for (SimulatedHost* host : followers) host->settings.adjust_job_duration = nullptr;
+  cluster.finish();
+}
+
 class SlowPagesTest : public PageReadLimitTest {
  protected:
   SlowPagesTest()
