@@ -157,6 +157,13 @@ TEST_F(DeliveryTest, ResubmissionBetweenFinalizationAndIndexingWaitsForTheIndex)
   EXPECT_EQ(service->get_index_backlog(), 0);
 }
 
+TEST_F(DeliveryTest, BacklogOfTheIndexCountsWeights) {
+  scheduler->pause_queue("index");
+  commit_block({sign_test_transaction(
+      chain.get_context().chain_id, {.expiry_height = 1, .operation = AtomicTransfer{std::vector(16, Leg{0, 1, 1})}})});
+  EXPECT_EQ(service->get_index_backlog(), 16);
+}
+
 TEST_F(DeliveryTest, StalledIndexStillServesOldReceiptsAndRefusesNewOnesAsRetryable) {
   commit_block({make_transfer({.nonce = 0})});
   scheduler->pause_queue("index");

@@ -1,25 +1,13 @@
 // The heap that random idempotency keys take before their blocks are final.
 
-#include <malloc.h>
-
 #include "ids/id_view.hpp"
 #include "ledger/id_fixture.hpp"
+#include "ordering/resource_weight.hpp"
 #include "producer/tail_limit.hpp"
-#include "support/known_failure.hpp"
-
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): the sanitizers define it.
-extern "C" [[gnu::weak]] size_t __sanitizer_get_current_allocated_bytes();
+#include "support/heap_size.hpp"
 
 namespace proofledger {
 namespace {
-
-int64_t measure_heap_size() {
-  // A sanitizer replaces the allocator that mallinfo2() describes.
-  if (__sanitizer_get_current_allocated_bytes != nullptr)
-    return static_cast<int64_t>(__sanitizer_get_current_allocated_bytes());
-  const struct mallinfo2 heap = mallinfo2();
-  return static_cast<int64_t>(heap.uordblks + heap.hblkhd);
-}
 
 /// Wallet 1 has 64 buckets of about 100 finalized ids.
 class IdMemoryTest : public IdFixture {
@@ -46,11 +34,12 @@ class IdMemoryTest : public IdFixture {
 TEST_F(IdMemoryTest, FullTailOfRandomKeysFitsItsMemoryLimit) {
   const ProducerSettings settings{.tail_memory_max_mib = 2};
   const int64_t initial_size = measure_heap_size();
-  for (uint64_t count = block_size; count <= compute_tail_size_max(settings); count += block_size)
-    ledger.committer->commit_block(append_payments(block_size));
+  for (uint64_t weight = 0; weight < compute_tail_weight_max(settings);) {
+    const CommittedBlockPtr block = ledger.committer->commit_block(append_payments(block_size));
+    weight += sum_resource_weights(block->executed->block->transactions);
+  }
   const int64_t tail_size = measure_heap_size() - initial_size;
-  expect_known_failure("the tail limit charges nothing for the versions of the id tries",
-                       [&] { EXPECT_LE(tail_size, int64_t{settings.tail_memory_max_mib} << 20); });
+  EXPECT_LE(tail_size, int64_t{settings.tail_memory_max_mib} << 20);
 }
 
 TEST_F(IdMemoryTest, CommitOfARandomKeyDoesNotCopyItsBucket) {

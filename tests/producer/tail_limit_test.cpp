@@ -34,6 +34,16 @@ TEST(TailLimitTest, ExplicitLimitOverridesTheDerivedLimit) {
   EXPECT_EQ(compute_limit("dev", 1, {.unproven_transfers_max = 60'000'000}), 60'000'000);
 }
 
+TEST(TailLimitTest, ResourceWeightLetsSlowProversWorkOnRandomKeysWithinTheMemoryBudget) {
+  const ProofProfile stark = find_proof_profile("stark").value();
+  EXPECT_EQ(compute_tail_weight_max({}), 5'000'000);
+  EXPECT_EQ(compute_tail_weight_max({.tail_memory_max_mib = 99'000}, stark, std::vector<uint32_t>(16, 20)),
+            4 * compute_limit("stark", 20));
+  EXPECT_EQ(compute_tail_weight_max({}, stark, std::vector<uint32_t>(16, 20)), (uint64_t{16} << 30) / 896);
+  EXPECT_EQ(compute_tail_weight_max({.unproven_transfers_max = 100}), (uint64_t{16} << 30) / 896);
+  EXPECT_EQ(compute_tail_weight_max({.unproven_transfers_max = 60'000'000}), 60'000'000);
+}
+
 TEST(TailLimitTest, FaultyProducersCannotRaiseTheLimit) {
   std::vector<uint32_t> thread_counts(16, 20);
   std::fill_n(thread_counts.begin() + 3, 5, UINT32_MAX);

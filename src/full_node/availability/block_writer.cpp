@@ -32,7 +32,7 @@ void BlockWriter::write_waiting_blocks() {
   std::vector<Callback> callbacks;
   for (size_t count = 0; count < repaired_transaction_count_target && !waiting_repairs_.empty();) {
     auto& [block, on_durable] = waiting_repairs_.front();
-    count += block->block->transactions.size();
+    count += block->weight;
     waiting_blocks_.push_back(std::move(block));
     callbacks.push_back(std::move(on_durable));
     waiting_repairs_.pop_front();
@@ -46,7 +46,7 @@ size_t BlockWriter::count_fitting_blocks(std::span<const OrderedBlockPtr> blocks
   const uint64_t available_size = context_.runtime.file_system.get_available_size(reserved_directory_);
   uint64_t required_size = reserved_size;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    required_size += blocks[index]->block->transactions.size() * estimated_transaction_size;
+    required_size += blocks[index]->weight * estimated_transaction_size;
     if (required_size > available_size) return index;
   }
   return blocks.size();

@@ -216,11 +216,11 @@ bool LeaderRole::append_block(const BatchPtr& only_batch) {
   available_tail_height_.reset();
   last_block_time_ = context_.holder.get_time();
   context_.change_guard.drop_unsafe_batches();
-  OrderedBlockPtr block = create_block(
-      context_.tree.get_tip(), *timestamp_ms,
-      only_batch ? std::vector{only_batch}
-                 : context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())),
-      current_rules_version, bounds->certified_account_count, bounds->paused_ms);
+  OrderedBlockPtr block =
+      create_block(context_.tree.get_tip(), *timestamp_ms,
+                   only_batch ? std::vector{only_batch}
+                              : context_.pool.select_batches(get_block_size_max(), context_.get_tail_capacity()),
+                   current_rules_version, bounds->certified_account_count, bounds->paused_ms);
   ++block_count_;
   record_trace_event("block_created", block->block->descriptor.height, block->block->transactions.size());
   context_.holder.peers.broadcast(Channel::ordering,

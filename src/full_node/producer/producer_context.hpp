@@ -33,17 +33,19 @@ struct ProducerContext {
   const RecoveryFence& fence;
   const GenerationGuard& generation_guard;
   Duration leader_timeout;
-  /// It follows the prover threads that the producers report.
+  /// Both follow the prover threads that the producers report.
   uint64_t tail_size_max = compute_tail_size_max(settings);
+  uint64_t tail_weight_max = compute_tail_weight_max(settings);
 
   bool is_tip_executed() const { return pipeline.get_key(pipeline.get_executed_height()) == tree.get_tip(); }
 
   bool is_epoch_ending() const { return proofledger::is_epoch_ending(pipeline, holder.get_epoch()); }
 
-  /// Returns how many more transactions the leader may order.
+  /// Returns how many more plain transfers the leader may order.
   uint64_t get_tail_capacity() const {
     if (pipeline.get_executed_height() - pipeline.get_finalized_height() >= tail_block_count_max) return 0;
-    return tail_size_max - std::min(tail_size_max, pipeline.get_memory_weight());
+    return std::min(tail_size_max - std::min(tail_size_max, pipeline.count_transactions()),
+                    tail_weight_max - std::min(tail_weight_max, pipeline.get_resource_weight()));
   }
 
   /// Returns the shortest interval between two blocks that are not full.

@@ -226,12 +226,14 @@ bool ProducerNode::removes_needed_copies(const MembershipDelta& delta) const {
          recovery_.get_holder_monitor().removes_needed_copies(delta, options_.producer.retention_archive_count);
 }
 
-uint64_t ProducerNode::get_tail_limit(Height height) const {
+bool ProducerNode::can_extend_tail(Height height) const {
   // After a power loss on all nodes, blocks that were final are merely certified until their headers are computed
   // again.
-  if (height <= std::max(certified_height_, sequencer_.get_inherited_height())) return UINT64_MAX;
-  // This limit holds even if the leader ignores it. An honest one exceeds its own by one batch.
-  return sequencer_.get_context().tail_size_max + block_transaction_count_max;
+  if (height <= std::max(certified_height_, sequencer_.get_inherited_height())) return true;
+  // These limits hold even if the leader ignores them. An honest one extends only a tail that is below its own.
+  const ProducerContext& context = sequencer_.get_context();
+  return pipeline_.count_transactions() < context.tail_size_max + block_transaction_count_max &&
+         pipeline_.get_resource_weight() < context.tail_weight_max + block_transaction_count_max;
 }
 
 // Until it stops, the producer still orders, attests and forwards votes, so the view change interrupts only voting.

@@ -74,7 +74,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   // ReplicaHost
   Height get_released_height() const override { return holder_.get_releases().get_released_height(); }
   Height get_releasable_height() const override { return holder_.get_releases().get_releasable_height(); }
-  uint64_t get_tail_limit(Height height) const override;
+  bool can_extend_tail(Height height) const override;
+  bool must_wait_for_snapshot() const override { return storage_.must_wait_for_snapshot(); }
   size_t get_index_backlog() const override { return queries_.get_clients().get_index_backlog(); }
   void on_execution_started(const OrderedBlock& block) override { stage_timer_.record_executed(block); }
   void on_block_executed(const OrderedBlock& block) override { sequencer_.handle_executed(block); }

@@ -20,6 +20,12 @@ constexpr Duration group_timeout = 200ms;
 /// A node that is farther behind finality than this many blocks sends its clients elsewhere.
 constexpr Height finality_lag_max = 100;
 
+bool can_extend_replay(const Pipeline& pipeline) {
+  // The second limit allows full groups of random keys.
+  return pipeline.count_transactions() < replay_transaction_count_max &&
+         pipeline.get_resource_weight() < (1 + id_slot_weight) * replay_transaction_count_max;
+}
+
 Height find_stored_height(const ReplicaStores& stores) {
   const Height final_height = stores.header_store->get_last_header().height;
   const std::vector<BlockKey> keys = stores.block_store->list_blocks(final_height + 1);
@@ -89,8 +95,7 @@ void Replica::execute_blocks() {
   for (Height height = pipeline_.get_executed_height() + 1; height <= tree_.get_tip().height; ++height) {
     const BlockTree::Entry* entry = tree_.find_entry(tree_.get_key(height));
     if (entry == nullptr || !entry->data || is_epoch_ending(pipeline_, context_.get_epoch())) return;
-    const uint64_t limit = height <= get_final_height() ? replay_transaction_count_max : host_.get_tail_limit(height);
-    if (pipeline_.get_memory_weight() >= limit) return;
+    if (!(height <= get_final_height() ? can_extend_replay(pipeline_) : host_.can_extend_tail(height))) return;
     if (pipeline_.count_transactions() - initial_count >= update_transaction_count_max)
       return context_.request_update();
     if (!pipeline_.prefetch_ids(*entry->data, context_.request_update)) return;
@@ -168,7 +173,7 @@ void Replica::finalize_blocks() {
     if (next->height > last_height || (catch_up_height_ && next->height > host_.get_released_height())) return;
     // A read of the state inside a group would cost more than the rest of the group.
     if (!pipeline_.is_inside_group()) {
-      if (host_.get_index_backlog() > index_backlog_max) return;
+      if (host_.get_index_backlog() > index_backlog_max || host_.must_wait_for_snapshot()) return;
       if (finalized_transaction_count_ - initial_count >= update_transaction_count_max)
         return context_.request_update();
     }

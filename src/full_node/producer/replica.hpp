@@ -23,10 +23,12 @@ class ReplicaHost {
   /// Returns the highest height that clients may see as final. See ReleaseTracker for these two.
   virtual Height get_released_height() const = 0;
   virtual Height get_releasable_height() const = 0;
-  /// Returns how many transactions the tail may hold before the block at `height`, which is not final, is executed.
-  virtual uint64_t get_tail_limit(Height height) const = 0;
+  /// Returns true if the tail's limits allow executing the block at `height`, which is not final.
+  virtual bool can_extend_tail(Height height) const = 0;
   /// See ClientService.
   virtual size_t get_index_backlog() const = 0;
+  /// See SnapshotTaker.
+  virtual bool must_wait_for_snapshot() const = 0;
 
   virtual void on_execution_started(const OrderedBlock& /*block*/) {}
   /// Called just before `block` joins the tail.

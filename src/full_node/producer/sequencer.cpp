@@ -387,8 +387,9 @@ void Sequencer::update_tail_limit() {
   std::vector<uint32_t> thread_counts = holder_context_.chain->leader_candidates;
   std::ranges::transform(thread_counts, thread_counts.begin(),
                          [&](uint32_t index) { return holder_context_.peers.get_status(index).prover_thread_count; });
-  context_.tail_size_max =
-      compute_tail_size_max(context_.settings, holder_context_.chain->genesis.proof_profile, std::move(thread_counts));
+  const ProofProfile& profile = holder_context_.chain->genesis.proof_profile;
+  context_.tail_size_max = compute_tail_size_max(context_.settings, profile, thread_counts);
+  context_.tail_weight_max = compute_tail_weight_max(context_.settings, profile, std::move(thread_counts));
   lane_backlog_max_ = compute_lane_backlog_max(context_.tail_size_max, holder_context_.peers.get_count());
 }
 

@@ -26,6 +26,9 @@ constexpr Duration chunk_wait_max = 2s;
 constexpr size_t retained_snapshot_count = 2;
 constexpr uint64_t derived_interval_min = 1'000'000;
 constexpr int64_t replayed_interval_count = 3;
+/// See journal/bugs/storage/slow-snapshots-unbounded-ids.md.
+constexpr int64_t overdue_interval_count = 2;
+constexpr uint64_t overdue_cost_min = 50'000;
 /// A derived interval elapses at no more than 200,000 transactions a second. A higher rate would otherwise make all
 /// holders write at the same time, and take disk bandwidth just when the block log needs it.
 constexpr Duration transaction_duration_min = 5us;
@@ -69,8 +72,9 @@ void SnapshotTaker::draw_interval() {
   uint64_t interval = dependencies_.interval_transactions;
   const uint64_t account_count = dependencies_.pipeline.get_executor().get_account_count();
   if (interval == 0) interval = std::max(derived_interval_min, account_count * 2 / 5);
-  interval = std::min<uint64_t>(interval, INT64_MAX / replayed_interval_count);
+  interval = std::min<uint64_t>(interval, INT64_MAX / (2 * replayed_interval_count));
   interval_ = static_cast<int64_t>(interval);
+  unsaved_cost_ = 0;
   // The random part keeps the producers from writing their snapshots at the same time.
   remaining_cost_ = static_cast<int64_t>(interval - dependencies_.runtime.random.draw_uint64() % (interval / 4 + 1));
 }
@@ -81,13 +85,21 @@ void SnapshotTaker::count_block(const Block& block) {
     const int64_t count = std::min(static_cast<int64_t>(block.transactions.size() + fixed_cost), remaining_cost_);
     paced_time_ = std::max(paced_time_, dependencies_.runtime.scheduler.get_time()) + count * transaction_duration_min;
   }
-  remaining_cost_ -= static_cast<int64_t>(sum_resource_weights(block.transactions) + fixed_cost);
+  const auto cost = static_cast<int64_t>(sum_resource_weights(block.transactions) + fixed_cost);
+  remaining_cost_ -= cost;
+  unsaved_cost_ += cost;
+}
+
+int64_t SnapshotTaker::get_overdue_cost() const {
+  // That of the random keys that fill the id buffer. A small ledger's interval alone would leave no pause.
+  const uint64_t buffer_cost = dependencies_.id_flush_limits.buffer_size_max / sizeof(IdEntry) * (1 + id_slot_weight);
+  return std::max(overdue_interval_count * interval_, static_cast<int64_t>(std::max(buffer_cost, overdue_cost_min)));
 }
 
 void SnapshotTaker::start_due_snapshot(bool is_replaying) {
   if (remaining_cost_ > (is_replaying ? (1 - replayed_interval_count) * interval_ : 0) || current_ ||
       dependencies_.pipeline.is_inside_group() ||
-      dependencies_.runtime.scheduler.get_time() < std::max(next_start_time_, paced_time_)) {
+      (dependencies_.runtime.scheduler.get_time() < std::max(next_start_time_, paced_time_) && !is_overdue())) {
     return;
   }
   start_snapshot(dependencies_.pipeline.get_finalized_height());
@@ -191,7 +203,7 @@ void SnapshotTaker::write_next_chunk(Duration waited_duration) {
     return run_chunk_step(1,
                           [] { return Status(make_error("snapshot_obsolete", "a newer snapshot is being loaded")); });
   }
-  if (!is_cancelled_ && waited_duration < chunk_wait_max &&
+  if (!is_cancelled_ && !is_overdue() && waited_duration < chunk_wait_max &&
       dependencies_.pipeline.get_executed_height() >= dependencies_.get_durable_height() + undurable_block_count_min) {
     record_contention();
     return dependencies_.runtime.scheduler.schedule(

@@ -40,10 +40,15 @@ class SnapshotTaker {
   /// Starts a snapshot now, unless one is being written or the last one ended recently.
   void request_snapshot();
   bool is_writing() const { return current_.has_value(); }
+  /// Returns true while the current snapshot is so slow that the ids behind it must not grow any further.
+  bool must_finalization_wait() const { return is_writing() && unsaved_cost_ >= 2 * get_overdue_cost(); }
   uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
   void draw_interval();
+  /// From this unsaved_cost_ on, snapshots neither pause nor yield to the block log.
+  int64_t get_overdue_cost() const;
+  bool is_overdue() const { return unsaved_cost_ >= get_overdue_cost(); }
   void start_snapshot(Height height);
   void open_writer();
   void write_id_buckets(uint32_t chunk_count);
@@ -55,16 +60,20 @@ class SnapshotTaker {
   void run_step(std::function<Status()> step, Callback on_done);
   /// Like run_step(), and then continues with the next chunk.
   void run_chunk_step(uint32_t chunk_count, std::function<Status()> step);
-  bool is_disk_contended() const { return dependencies_.runtime.scheduler.get_time() < contention_end_time_; }
+  bool is_disk_contended() const {
+    return dependencies_.runtime.scheduler.get_time() < contention_end_time_ && !is_overdue();
+  }
   /// Extends the contention, or starts one that lasts twice as long as the previous one.
   void record_contention();
   void finish_snapshot();
 
   Dependencies dependencies_;
   JobQueue& queue_;
-  /// The next two are in the units of sum_resource_weights(). The second is negative while a snapshot is overdue.
+  /// The next three are in the units of sum_resource_weights(). The second is negative while a snapshot is overdue.
   int64_t interval_ = 0;
   int64_t remaining_cost_ = 0;
+  /// Of the blocks since the last snapshot started.
+  int64_t unsaved_cost_ = 0;
   /// When the cost counted so far would have accrued at the highest counted rate.
   TimePoint paced_time_ = TimePoint::min();
   TimePoint start_time_;

@@ -32,6 +32,7 @@ class StorageService final : private RecoveryHost {
   void fetch_remote_reads(RemoteReadsPtr reads, Callback on_done);
   RecoveryService& get_recovery() { return recovery_; }
   const RecoveryService& get_recovery() const { return recovery_; }
+  bool must_wait_for_snapshot() const { return snapshots_.must_finalization_wait(); }
   bool has_history() const { return recovery_.get_history_state() == HistoryState::complete; }
   /// `is_ready` is true if the node answers clients.
   void add_status(NodeStatus& status, bool is_ready) const;

@@ -12,5 +12,8 @@ namespace proofledger {
 /// journal/decisions/proving/tail-limit.md.
 uint64_t compute_tail_size_max(const ProducerSettings& settings, const ProofProfile& profile = {},
                                std::vector<uint32_t> prover_thread_counts = {});
+/// Likewise, the highest resource weight. It is at least compute_tail_size_max().
+uint64_t compute_tail_weight_max(const ProducerSettings& settings, const ProofProfile& profile = {},
+                                 std::vector<uint32_t> prover_thread_counts = {});
 
 }  // namespace proofledger

@@ -27,7 +27,8 @@ void IndexWriter::scan_timestamps(Height height) {
 }
 
 void IndexWriter::add_block(const CommittedBlockPtr& block) {
-  const size_t transaction_count = block->header.transaction_count;
+  // A skipped block has no data.
+  const size_t transaction_count = block->executed ? sum_weights(block->executed->block->transactions) : 0;
   if (block->header.height >= next_scan_height_) scan_timestamps(block->header.height);
   ++added_block_count_;
   backlog_transaction_count_ += transaction_count;

@@ -59,14 +59,14 @@ void HistoryCursor::handle_finalized(const CommittedBlockPtr& block) {
   // The pipeline has moved to another snapshot.
   while (!live_blocks_.empty() && live_blocks_.back()->header.height + 1 != height) drop_oldest_live_block();
   live_blocks_.push_back(block);
-  live_transaction_count_ += block->header.transaction_count;
+  live_transaction_count_ += sum_weights(block->executed->block->transactions);
   while (live_blocks_.size() > live_block_count_max || live_transaction_count_ > live_transaction_count_max) {
     drop_oldest_live_block();
   }
 }
 
 void HistoryCursor::drop_oldest_live_block() {
-  live_transaction_count_ -= live_blocks_.front()->header.transaction_count;
+  live_transaction_count_ -= sum_weights(live_blocks_.front()->executed->block->transactions);
   live_blocks_.pop_front();
 }
 

@@ -48,7 +48,8 @@ class ReplicaNode final : public LedgerNode, private ReplicaHost, private ReadGu
   // ReplicaHost
   Height get_released_height() const override { return headers_.get_synced_height(); }
   Height get_releasable_height() const override { return replica_.get_final_height(); }
-  uint64_t get_tail_limit(Height /*height*/) const override { return 0; }
+  bool can_extend_tail(Height /*height*/) const override { return false; }
+  bool must_wait_for_snapshot() const override { return storage_.must_wait_for_snapshot(); }
   size_t get_index_backlog() const override { return queries_.get_clients().get_index_backlog(); }
   void on_execution_idle() override { update(); }
   void on_block_finalized(const TailBlock& block) override;

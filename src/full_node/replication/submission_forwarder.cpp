@@ -77,7 +77,7 @@ void SubmissionForwarder::send_batch(Batch batch) {
   const std::optional<uint32_t> index = select_holder(batch);
   if (!index || !context_.peers.send(*index, Channel::client, request)) return refuse_transactions(batch.transactions);
   ++batch_total_;
-  sent_transaction_count_ += batch.transactions.size();
+  sent_transaction_count_ += sum_weights(batch.transactions);
   batch.holder_index = *index;
   batch.order_deadline =
       context_.get_time() + first_order_timeout * (1 << std::min(batch.attempt_count++, timeout_doubling_count_max));
@@ -104,14 +104,14 @@ void SubmissionForwarder::update() {
       ++batch;
       continue;
     }
-    sent_transaction_count_ -= batch->transactions.size();
+    sent_transaction_count_ -= sum_weights(batch->transactions);
     due_batches.push_back(std::move(*batch));
     batch = sent_batches_.erase(batch);
   }
   for (Batch& batch : due_batches) {
     remove_answered_transactions(batch);
     if (batch.transactions.empty()) continue;
-    resent_total_ += batch.transactions.size();
+    resent_total_ += sum_weights(batch.transactions);
     penalty_end_times_[batch.holder_index] = now + loss_penalty;
     send_batch(std::move(batch));
   }

@@ -121,23 +121,23 @@ void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) 
   unappended_blocks_.push_back(executed);
   if (descriptor.height > grouped_height_) submit_commit_job({Kind::append}, [] {});
   record_trace_event("block_executed", descriptor.height);
-  memory_weight_ += block->memory_weight;
   executor_->set_id_read_set(nullptr);
   tail_.push_back({.ordered = std::move(block),
                    .executed = std::move(executed),
                    .id_read_set = std::exchange(id_read_set_, nullptr),
                    .transaction_total = transaction_total});
+  resource_weight_ += tail_.back().get_resource_weight();
 }
 
 std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
   std::vector<OrderedBlockPtr> dropped;
   for (Height next = height + 1; next <= get_executed_height(); ++next) dropped.push_back(get_block(next).ordered);
-  for (const OrderedBlockPtr& block : dropped) memory_weight_ -= block->memory_weight;
   running_block_.reset();
   id_read_set_.reset();
   prefetcher_.clear_read_set();
   executor_->roll_back(get_executed_height());
   for (; get_executed_height() > height; tail_.pop_back()) {
+    resource_weight_ -= tail_.back().get_resource_weight();
     executor_->set_id_read_set(tail_.back().id_read_set);
     executor_->roll_back(get_executed_height() - 1);
   }
@@ -193,7 +193,7 @@ TailBlock Pipeline::finalize_block(const BlockHeader& final_header) {
                      format_hex(final_header.state_root));
   TailBlock block = std::move(tail_.front());
   tail_.pop_front();
-  memory_weight_ -= block.ordered->memory_weight;
+  resource_weight_ -= block.get_resource_weight();
   ambiguous_heights_.erase(final_header.height);
   finalized_header_ = final_header;
   finalized_transaction_total_ = block.transaction_total;

@@ -37,6 +37,7 @@ struct TailBlock {
   bool skips_state_root = false;
 
   BlockKey get_key() const { return ordered->block->get_key(); }
+  uint64_t get_resource_weight() const { return ordered->resource_weight + sum_state_weights(*executed); }
 };
 
 /// The root of the account tree, and the ids, of one finalized height.
@@ -117,8 +118,8 @@ class Pipeline {
   /// Returns the number of transactions in the tail up to and including `height`.
   uint64_t count_transactions(Height height) const;
   uint64_t count_transactions() const { return count_transactions(get_executed_height()); }
-  /// Returns sum_memory_weights() of the tail.
-  uint64_t get_memory_weight() const { return memory_weight_; }
+  /// Returns the resource weight of the tail.
+  uint64_t get_resource_weight() const { return resource_weight_; }
   /// Returns the heights of the tail's blocks that applied a membership change which their certified header may skip.
   const std::set<Height>& get_ambiguous_heights() const { return ambiguous_heights_; }
 
@@ -164,7 +165,7 @@ class Pipeline {
   std::function<void(const BlockHeader&)> on_committed_;
   BlockHeader finalized_header_;
   uint64_t finalized_transaction_total_ = 0;
-  uint64_t memory_weight_ = 0;
+  uint64_t resource_weight_ = 0;
   std::deque<TailBlock> tail_;
   OrderedBlockPtr running_block_;
   /// That of the block that is being executed.

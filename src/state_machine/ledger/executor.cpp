@@ -40,6 +40,7 @@ class SequentialExecutor final : public Executor {
         ids_(std::move(id_store)),
         finalized_height_(height) {
     SequentialExecutor::set_registry(make_genesis_registry(chain.genesis));
+    store_.set_control_listener([this](AccountId /*account_id*/) { ++control_change_count_; });
   }
 
   ~SequentialExecutor() override {
@@ -83,6 +84,8 @@ class SequentialExecutor final : public Executor {
     executed.results.initial_account_count = store_.get_account_count();
     executed.results.results.reserve(block->transactions.size());
     executed.block = std::move(block);
+    control_change_count_ = 0;
+    initial_nonce_leaf_total_ = store_.get_nonce_table().get_leaf_total();
     executed.membership = executed.next_membership = get_next_membership();
     // This saves the finalized registry, so references to it stay valid.
     execute_transactions(*running_, 0);
@@ -98,6 +101,9 @@ class SequentialExecutor final : public Executor {
     execute_transactions(*running, SIZE_MAX);
     running->executed->were_payments_suspended = get_executed_registry().are_payments_suspended();
     running->executed->generation_start = store_.execute_generation_start(*running->executed->block, running->context);
+    running->executed->control_change_count = control_change_count_;
+    const uint64_t leaf_total = std::max(store_.get_nonce_table().get_leaf_total(), initial_nonce_leaf_total_);
+    running->executed->added_nonce_leaf_count = static_cast<uint32_t>(leaf_total - initial_nonce_leaf_total_);
     if (running->context.membership == nullptr) record_membership_change(*running->executed);
     return tail_.emplace_back(std::move(running->executed));
   }
@@ -332,6 +338,9 @@ class SequentialExecutor final : public Executor {
   AccountStore store_{ids_};
   CurrencyTotals initial_totals_;
   Registry initial_registry_;
+  /// The next two describe the last started block.
+  uint32_t control_change_count_ = 0;
+  uint64_t initial_nonce_leaf_total_ = 0;
   Height finalized_height_;
   /// The executed blocks above finalized_height_.
   std::deque<ExecutedBlockPtr> tail_;

@@ -33,6 +33,9 @@ struct ExecutedBlock {
   const GenerationStart* generation_start = nullptr;
   /// Before that start, for its rollback.
   bool were_payments_suspended = false;
+  /// For sum_state_weights(). Both are 0 in a block that was rebuilt from stored results.
+  uint32_t control_change_count = 0;
+  uint32_t added_nonce_leaf_count = 0;
 };
 using ExecutedBlockPtr = std::shared_ptr<const ExecutedBlock>;
 

@@ -8,8 +8,6 @@ namespace {
 constexpr HashDomain batch_content_domain("proofledger batch content");
 constexpr HashDomain batch_domain("proofledger batch");
 constexpr HashDomain batch_signature_domain("proofledger batch signature");
-/// The tail keeps about 175 bytes for each salted account.
-constexpr uint32_t salted_accounts_per_transfer = 4;
 
 Hash hash_content(const HashedBatch& hashed) {
   return hash_values(batch_content_domain, hashed.batch.position, hashed.transaction_hashes);
@@ -19,18 +17,6 @@ Hash hash_content(const HashedBatch& hashed) {
 
 size_t count_governance_changes(std::span<const Transaction> transactions) {
   return std::ranges::count_if(transactions, is_governance_change, &Transaction::operation);
-}
-
-uint64_t sum_memory_weights(std::span<const Transaction> transactions) {
-  uint64_t weight = 0;
-  for (const Transaction& transaction : transactions) {
-    weight += get_weight(transaction);
-    if (const auto* salting = find_kind<SaltAccounts>(transaction.operation)) {
-      weight += std::min(salting->last_account - salting->first_account, salted_account_count_max) /
-                salted_accounts_per_transfer;
-    }
-  }
-  return weight;
 }
 
 BatchPtr seal_batch(const Hash& chain_id, const SigningKey& key, const LanePosition& position,

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "ledger/transaction.hpp"
+#include "ordering/resource_weight.hpp"
 
 namespace proofledger {
 
@@ -27,9 +27,6 @@ struct Batch {
 };
 
 size_t count_governance_changes(std::span<const Transaction> transactions);
-/// Returns the number of plain transfers that take as much memory in the tail as `transactions`. Unlike the weight, it
-/// is no rule of validity.
-uint64_t sum_memory_weights(std::span<const Transaction> transactions);
 
 /// A batch with its hashes, which are computed once.
 struct HashedBatch {
@@ -38,7 +35,7 @@ struct HashedBatch {
   Hash hash;
   std::vector<Hash> transaction_hashes;
   uint64_t weight = sum_weights(batch.transactions);
-  uint64_t memory_weight = sum_memory_weights(batch.transactions);
+  uint64_t resource_weight = sum_resource_weights(batch.transactions);
   /// A block has at most one governance change, which bounds its size.
   size_t governance_change_count = count_governance_changes(batch.transactions);
 };

@@ -55,7 +55,7 @@ void BatchPool::mark_finalized(const OrderedBlock& block) {
   }
 }
 
-std::vector<BatchPtr> BatchPool::select_batches(size_t transaction_count_target) {
+std::vector<BatchPtr> BatchPool::select_batches(size_t transaction_count_target, size_t resource_weight_target) {
   std::vector<std::map<uint64_t, BatchPtr>::const_iterator> cursors;
   cursors.reserve(queues_.size());
   for (const Queue& queue : queues_) cursors.push_back(queue.batch_by_arrival.begin());
@@ -63,12 +63,12 @@ std::vector<BatchPtr> BatchPool::select_batches(size_t transaction_count_target)
   // The turn carries over to the next block, so that lanes share even a nearly full tail fairly.
   std::vector<std::vector<BatchPtr>> selected_by_queue(queues_.size());
   size_t transaction_count = 0;
-  size_t memory_weight = 0;
+  size_t resource_weight = 0;
   size_t batch_count = 0;
   size_t change_count = 0;
   size_t candidate_count = locations_.size();
   while (batch_count < std::min<size_t>(candidate_count, block_batch_count_max) &&
-         memory_weight < transaction_count_target) {
+         transaction_count < transaction_count_target && resource_weight < resource_weight_target) {
     auto& cursor = cursors[next_queue_index_];
     const auto end = queues_[next_queue_index_].batch_by_arrival.cend();
     if (cursor != end && change_count + cursor->second->governance_change_count > 1) {
@@ -77,7 +77,7 @@ std::vector<BatchPtr> BatchPool::select_batches(size_t transaction_count_target)
     } else if (cursor != end) {
       change_count += cursor->second->governance_change_count;
       transaction_count += cursor->second->weight;
-      memory_weight += cursor->second->memory_weight;
+      resource_weight += cursor->second->resource_weight;
       if (transaction_count > block_transaction_count_max) break;
       selected_by_queue[next_queue_index_].push_back((cursor++)->second);
       ++batch_count;

@@ -29,8 +29,8 @@ class BatchPool {
   bool is_recently_finalized(const Hash& hash) const { return finalized_hashes_.contains(hash); }
 
   /// Returns batches for the next block, round-robin over the queues, until they have `transaction_count_target`
-  /// transactions or the block is full. They stay queued until mark_executed().
-  std::vector<BatchPtr> select_batches(size_t transaction_count_target);
+  /// transactions or `resource_weight_target`, or the block is full. They stay queued until mark_executed().
+  std::vector<BatchPtr> select_batches(size_t transaction_count_target, size_t resource_weight_target = SIZE_MAX);
   /// Returns the oldest batches of one queue, until they have `transaction_count_target` transactions.
   std::vector<BatchPtr> get_oldest_batches(uint32_t source_index, size_t transaction_count_target) const;
   /// Removes and returns all batches of one producer's lane, whoever supplied them.

@@ -78,7 +78,7 @@ OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std:
                               hashed->transaction_hashes.end());
     batch_hashes.push_back(hashed->hash);
     ordered->weight += hashed->weight;
-    ordered->memory_weight += hashed->memory_weight;
+    ordered->resource_weight += hashed->resource_weight;
     ordered->governance_change_count += hashed->governance_change_count;
     ordered->batches.push_back(
         {hashed->hash, batch.position, batch.signature, static_cast<uint32_t>(batch.transactions.size())});

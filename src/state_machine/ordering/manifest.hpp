@@ -38,7 +38,7 @@ struct OrderedBlock {
   std::vector<BatchEntry> batches;
   /// The sums of the batches' values, so that nobody reads the transactions for them.
   uint64_t weight = 0;
-  uint64_t memory_weight = 0;
+  uint64_t resource_weight = 0;
   size_t governance_change_count = 0;
 
   Manifest get_manifest() const;

@@ -1,7 +1,7 @@
 // Work that costs more than the transactions that cause it: imported ids, and the expiries of reservations.
 
+#include "ordering/resource_weight.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
@@ -45,21 +45,67 @@ class ImportedIdsTest : public TransactionWeightTest {
   /// A legacy wallet.
   static constexpr AccountId importer = 63;
 
-  ImportedIdsTest()
-      : TransactionWeightTest(
-            {.settings = {.producer = {.snapshot_interval_transactions = snapshot_interval, .id_buffer_mib = 0}}}) {}
-};
+  explicit ImportedIdsTest(const ProducerSettings& settings = {.snapshot_interval_transactions = snapshot_interval,
+                                                               .id_buffer_mib = 0})
+      : TransactionWeightTest({.settings = {.producer = settings}}) {
+    wait_until_applied(submit_attempt(importer, {begin_import_id}, BeginImport()));
+  }
 
-TEST_F(ImportedIdsTest, ImportedIdsCountTowardsTheNextSnapshot) {
-  wait_until_applied(submit_attempt(importer, {begin_import_id}, BeginImport()));
-  for (uint32_t id_count = 0; id_count < 2 * snapshot_interval;) {
+  /// Its resource weight is 1,027.
+  const Submission& submit_import() {
     ImportIds operation;
     while (operation.ids.size() < imported_id_count_max)
       operation.ids.push_back({make_test_payment(chain_id, importer, fmt::format("{}/import", id_count++)).id});
-    wait_until_applied(submit_attempt(importer, {replace_payment_number({}, id_count)}, operation));
+    return submit_attempt(importer, {replace_payment_number({}, id_count)}, operation);
   }
+
+  uint32_t id_count = 0;
+};
+
+TEST_F(ImportedIdsTest, ImportedIdsCountTowardsTheNextSnapshot) {
+  while (id_count < 2 * snapshot_interval) wait_until_applied(submit_import());
   cluster.run_for(5s);
   EXPECT_GT(cluster.get_leader().get_number("id_page_bytes"), 0);
+}
+
+TEST_F(ImportedIdsTest, IdsBehindAStalledSnapshotAreBounded) {
+  ClusterMember& holder = get_successor(2);
+  holder.host.settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
+    return queue_name == "snapshot" ? Duration(60s) : duration;
+  };
+  const uint64_t initial_count = holder.get_number("finalized_transfers_total");
+  while (id_count < 120 * imported_id_count_max) wait_until_applied(submit_import());
+  // An interval, and twice the lowest overdue cost.
+  EXPECT_LE(holder.get_number("finalized_transfers_total") - initial_count, 5 + 100);
+
+  holder.host.settings.adjust_job_duration = {};
+  const Height height = cluster.get_finalized_height();
+  cluster.wait_until("the holder has caught up", [&] { return holder.get_number("finalized_height") >= height; }, 90s);
+  EXPECT_GT(holder.get_number("id_page_bytes"), 0);
+}
+
+class TailOfIdsTest : public ImportedIdsTest {
+ protected:
+  static constexpr uint32_t memory_max_mib = 8;
+
+  TailOfIdsTest() : ImportedIdsTest({.tail_memory_max_mib = memory_max_mib}) {}
+};
+
+TEST_F(TailOfIdsTest, LeaderStopsAtTheResourceWeightOfTheMemoryLimit) {
+  for (const uint32_t index : {0U, 1U}) get_validator(index).host.pause();
+  std::vector<const Submission*> submissions;
+  while (submissions.size() < 30) {
+    submissions.push_back(&submit_import());
+    cluster.run_for(100ms);
+  }
+  const uint64_t id_count_max = (memory_max_mib << 20) / memory_size_per_weight / (1 + id_slot_weight);
+  for (uint32_t index = 0; index < 4; ++index) {
+    EXPECT_THAT(cluster.get_member(make_producer_id(index)).get_number("unfinalized_transfers"),
+                testing::AllOf(testing::Ge(id_count_max - imported_id_count_max),
+                               testing::Le(id_count_max + imported_id_count_max)));
+  }
+  for (const uint32_t index : {0U, 1U}) get_validator(index).host.resume();
+  for (const Submission* submission : submissions) wait_until_applied(*submission);
 }
 
 class ExpiryBurstTest : public TransactionWeightTest {
