@@ -1,1 +1,1 @@
-add_module_tests(proving proofledger_proving test_support simulator)
+add_module_tests(proving proofledger_proving proofledger_prover test_support simulator)

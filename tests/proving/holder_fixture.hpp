@@ -25,8 +25,9 @@ class RecordingTransport final : public ForwardingTransport {
 /// Producer 0 of a chain with eight provers. With four producers, its own provers are 0 and 4.
 class HolderFixture : public testing::Test {
  protected:
-  explicit HolderFixture(uint32_t count = 4, std::vector<Account> genesis_accounts = make_test_accounts(4))
-      : producer_count(count), accounts(std::move(genesis_accounts)) {}
+  explicit HolderFixture(uint32_t count = 4, std::vector<Account> genesis_accounts = make_test_accounts(4),
+                         ProofProfile profile = find_proof_profile("reference").value())
+      : producer_count(count), accounts(std::move(genesis_accounts)), proof_profile(std::move(profile)) {}
 
   /// Returns a valid proof of any two checkpoints.
   Proof make_proof(const Checkpoint& begin, const Checkpoint& end) const {
@@ -38,9 +39,9 @@ class HolderFixture : public testing::Test {
 
   uint32_t producer_count;
   std::vector<Account> accounts;
+  ProofProfile proof_profile;
   TestChain chain{make_test_chain_options(
-      accounts,
-      {.producer_count = producer_count, .prover_count = 8, .proof_profile = find_proof_profile("reference").value()})};
+      accounts, {.producer_count = producer_count, .prover_count = 8, .proof_profile = proof_profile})};
   BlockHeader genesis_header = chain.get_context().genesis_header;
   Simulator simulator{1};
   Runtime& host_runtime = simulator.add_host(make_producer_id(0)).start_runtime();

@@ -15,4 +15,5 @@ and includes the signers.
 
 **Cost.** An oversized witness is encoded once for each halving. No format changes.
 
-**Not shown.** That every single transaction fits a message on the largest legal accounts. One weight for ids, signers and sections, which admission would enforce, does not exist yet.
+**Single transactions.** `LargestTransactionTest` later proved every kind on the largest accounts, under each profile, and found no fault. With the longest possible paths added, the largest job has 2.4 MB, against 16.8.
+A full block is closer to its limit: a unit of weight has up to 247 bytes, and 252 would fit.
