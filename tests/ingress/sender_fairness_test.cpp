@@ -23,6 +23,34 @@ TEST_F(SenderFairnessTest, LightSenderOvertakesTheBacklogOfItsOwnSession) {
   EXPECT_EQ(get_status_number("ingress_waiting_transactions"), 0);
 }
 
+TEST_F(SenderFairnessTest, NearlyFullLaneTakesTheLightSendersOfABusySession) {
+  lane_capacity = 500;
+  for (int attempt = 0; attempt < 3; ++attempt) submit(first_client, make_transfers(0, 1000));
+  EXPECT_THAT(take_refusal_reasons(first_client), testing::Contains(RefusalReason::overloaded));
+  submit(first_client, make_transfers(2, 20));
+  EXPECT_EQ(std::ranges::count(lane, 2, &Transaction::sender), 20);
+  // However many there are, they leave room for another client.
+  for (AccountId sender = 3; sender < accounts.size(); ++sender) submit(first_client, make_transfers(sender, 100));
+  submit(second_client, make_transfers(1, 20));
+  EXPECT_EQ(std::ranges::count(lane, 1, &Transaction::sender), 20);
+}
+
+TEST_F(SenderFairnessTest, RankAndWaitingQueueCountWeights) {
+  window_size = 0;
+  std::vector<Transaction> transactions;
+  for (Nonce nonce = 0; nonce < 20; ++nonce) {
+    transactions.push_back(sign_test_transaction(
+        chain.get_context().chain_id,
+        {.nonce = nonce, .expiry_height = 100, .operation = AtomicTransfer{std::vector(16, Leg{0, 1, 1})}}));
+  }
+  submit(first_client, transactions);
+  submit(first_client, make_transfers(2, 30));
+  EXPECT_EQ(get_status_number("ingress_waiting_transactions"), (20 * 16) + 30);
+  window_size = 32;
+  run_for();
+  EXPECT_EQ(std::ranges::count(lane, 2, &Transaction::sender), 30);
+}
+
 TEST_F(SenderFairnessTest, LightSenderIsVerifiedBeforeTheBurstOfItsOwnSession) {
   settings.verifier_thread_count = 1;
   restart_service();

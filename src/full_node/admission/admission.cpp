@@ -27,7 +27,8 @@ constexpr size_t unconfirmed_count_max = 32768;
 /// A governance change is large, so it counts as this many of them.
 constexpr size_t unconfirmed_change_cost = 1024;
 
-/// The last transactions that the lane accepts are reserved for clients with few unanswered transactions.
+/// The last transactions that the lane accepts are reserved for clients with few unanswered transactions. The
+/// light senders of other clients within an equal share may take half of them.
 constexpr size_t reserved_lane_capacity = 256;
 constexpr size_t reserved_count_per_client = 64;
 
@@ -168,7 +169,7 @@ bool Admission::enqueue_candidate(NodeId client, const Candidate& candidate, uin
   }
   if (has_priority(candidate, candidate.arrival_time))
     return queue_.push_item(client, candidate, /*has_priority=*/true);
-  if (available_count == 0 || !try_start_verification(client, candidate, usage_key)) return false;
+  if (!try_start_verification(client, candidate, usage_key, available_count != 0)) return false;
   available_count = subtract_saturating(available_count, candidate.get_weight());
   return true;
 } catch (const IdPageError&) {
@@ -255,12 +256,14 @@ void Admission::record_change(const Transaction& change) {
   if (change_keys_.size() > change_key_count_max) change_keys_.pop_front();
 }
 
-bool Admission::try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key) {
+bool Admission::try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key,
+                                       bool has_lane_share) {
   const TimePoint now = candidate.arrival_time;
   if (!can_wait(client, usage_key, now)) return false;
   // A burst that fills the client's share of the queue must not exclude its other senders.
-  const bool is_light =
-      unverified_usage_.count_transaction(get_session_key(client, usage_key), now) <= light_sender_rank_max;
+  const bool is_light = unverified_usage_.count_transaction(get_session_key(client, usage_key), now,
+                                                            candidate.get_weight()) <= light_sender_rank_max;
+  if (!has_lane_share && (!is_light || get_lane_share(client, /*is_sender_light=*/true) == 0)) return false;
   return queue_.push_item(client, candidate, is_light);
 }
 
@@ -291,14 +294,15 @@ size_t Admission::get_available_count(NodeId client) const {
   return std::min(get_lane_share(client), queue_.get_quota().get_available_count(client));
 }
 
-size_t Admission::get_lane_share(NodeId client) const {
+size_t Admission::get_lane_share(NodeId client, bool is_sender_light) const {
   if (sessions_.is_congested(client)) return 0;
   const FairQuota& verifying = queue_.get_quota();
   const size_t verifying_count = verifying.get_count(client);
   const size_t unanswered_count = verifying_count + delivery_.get_quota().get_count(client);
   const size_t lane_capacity = subtract_saturating(dependencies_.host.get_lane_capacity(), verifying.get_total_count());
   // Under overload, the owners with less than an equal share thus take first what the lane frees.
-  const size_t reserved_count = reserved_lane_capacity * (delivery_.get_quota().is_above_equal_share(client) ? 2 : 1);
+  size_t reserved_count = is_sender_light ? reserved_lane_capacity / 2 : reserved_lane_capacity;
+  if (delivery_.get_quota().is_above_equal_share(client)) reserved_count = 2 * reserved_lane_capacity;
   const size_t lane_share =
       std::max(subtract_saturating(lane_capacity, reserved_count),
                std::min(lane_capacity, subtract_saturating(reserved_count_per_client, unanswered_count)));
@@ -505,8 +509,8 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
       sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
       continue;
     }
-    client_usage_.count_transaction(client_key, now);
-    const uint32_t rank = sender_usage_.count_transaction(usage_key, now);
+    client_usage_.count_transaction(client_key, now, candidate.get_weight());
+    const uint32_t rank = sender_usage_.count_transaction(usage_key, now, candidate.get_weight());
     if (waiting_.get_size() == 0 && accepted.weight < credit_count) {
       accept_candidate(client, candidate, lane_capacity, accepted);
     } else {

@@ -59,7 +59,7 @@ class Admission {
   bool needs_id_pages(const Transaction& transaction) const;
   bool try_reserve_page_read(NodeId client, uint64_t usage_key, TimePoint now);
   /// The same as get_available_count(), apart from the limit of the verification queue.
-  size_t get_lane_share(NodeId client) const;
+  size_t get_lane_share(NodeId client, bool is_sender_light = false) const;
   /// Returns the key under which the transaction counts in sender_usage_. All that would fail share one.
   uint64_t get_usage_key(const Transaction& transaction) const;
   /// Returns the key under which the client counts in client_usage_. The sessions of a token share one.
@@ -71,7 +71,8 @@ class Admission {
   /// Returns true if the candidate may exceed the limits of the lane and the window, provided that it would execute.
   bool has_priority(const Candidate& candidate, TimePoint now) const;
   void record_change(const Transaction& change);
-  bool try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key);
+  /// Without `has_lane_share`, only a light sender's candidate may start.
+  bool try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key, bool has_lane_share);
   void enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed);
   /// Returns false if the queues have no capacity for the candidate.
   bool enqueue_candidate(NodeId client, const Candidate& candidate, uint64_t usage_key, size_t& available_count,

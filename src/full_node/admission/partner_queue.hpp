@@ -27,8 +27,8 @@ class PartnerQueue {
   void push_item(uint64_t partner_key, uint32_t rank, TimePoint now, Item item) {
     const auto [entry, is_new] = partners_.try_emplace(partner_key);
     if (is_new) turns_.emplace(entry->second.turn = current_turn_, partner_key);
+    size_ += item.get_weight();
     entry->second.queue.push_item(rank, now, std::move(item));
-    ++size_;
   }
 
   /// Calls release(item) while can_release() holds, and then expire(item) for the items that have timed out.
@@ -39,7 +39,7 @@ class PartnerQueue {
       const auto entry = partners_.find(turn.value().second);
       Partner& partner = entry->second;
       const Item item = partner.queue.pop_item();
-      --size_;
+      size_ -= item.get_weight();
       current_turn_ = partner.turn;
       turn.value().first = partner.turn += item.get_weight();
       if (partner.queue.get_size() == 0) {

@@ -8,7 +8,8 @@
 namespace proofledger {
 
 /// Holds transactions while the lane is at its limit, and releases those of the lowest sender rank first. It only
-/// smooths the flow: a heavy sender's backlog is refused, and so stays with its client.
+/// smooths the flow: a heavy sender's backlog is refused, and so stays with its client. Sizes are sums of the items'
+/// get_weight().
 template <typename Item>
 class RankQueue {
  public:
@@ -22,8 +23,8 @@ class RankQueue {
   }
 
   void push_item(uint32_t rank, TimePoint now, Item item) {
+    size_ += item.get_weight();
     queues_[rank].push_back({now, std::move(item)});
-    ++size_;
   }
 
   /// Requires an item.
@@ -31,19 +32,21 @@ class RankQueue {
     std::deque<Entry>& queue = queues_.begin()->second;
     Item item = std::move(queue.front().item);
     queue.pop_front();
-    --size_;
+    size_ -= item.get_weight();
     if (queue.empty()) queues_.erase(queues_.begin());
     return item;
   }
 
-  /// Calls expire(item) for the items that have timed out, removes them and returns their number.
+  /// Calls expire(item) for the items that have timed out, removes them and returns their size.
   template <typename Expire>
   size_t expire_items(TimePoint now, const Expire& expire) {
     const size_t initial_size = size_;
     for (auto entry = queues_.begin(); entry != queues_.end();) {
       auto& [rank, queue] = *entry;
-      for (; !queue.empty() && queue.front().time < now - get_timeout(rank); queue.pop_front(), --size_)
+      for (; !queue.empty() && queue.front().time < now - get_timeout(rank); queue.pop_front()) {
+        size_ -= queue.front().item.get_weight();
         expire(queue.front().item);
+      }
       entry = queue.empty() ? queues_.erase(entry) : std::next(entry);
     }
     return initial_size - size_;

@@ -32,13 +32,12 @@ class SenderUsage {
     return std::bit_width(std::min(first->count, second->count));
   }
 
-  /// Returns the rank that `key` had before.
-  uint32_t count_transaction(uint64_t key, TimePoint now) {
+  /// Counts it `weight` times. Returns the rank that `key` had before.
+  uint32_t count_transaction(uint64_t key, TimePoint now, size_t weight = 1) {
     const std::array slots = find_slots(key, now);
     const uint16_t count = std::min(slots[0]->count, slots[1]->count);
-    for (Slot* slot : slots) {
-      if (slot->count == count && count < UINT16_MAX) ++slot->count;
-    }
+    const auto new_count = static_cast<uint16_t>(std::min<size_t>(count + weight, UINT16_MAX));
+    for (Slot* slot : slots) slot->count = std::max(slot->count, new_count);
     return std::bit_width(count);
   }
 
