@@ -127,6 +127,7 @@ class CorporateFileTest(PayoutTestCase):
             ["wallet", "open-file", path, "--registrar", 0, "--dry-run", "--results"],
             ["wallet", "statement", "--wallet", self.sender, "--csv"],
             ["transfer", "--from", self.sender, "--to", 1, "--amount", 1, "--idempotency-key", "a", "--receipt"],
+            ["bench", "--rate", 1, "--seconds", 1, "--report"],
         ]:
             with self.subTest(arguments):
                 self.results_file.write_bytes(results)

@@ -2,6 +2,7 @@
 
 import os
 import pty
+import shlex
 import subprocess
 
 from harness import BIN_DIRECTORY, DEFAULT_BALANCE, ClusterTestCase, Command, format_options, run_command
@@ -163,6 +164,16 @@ class PayoutTest(PayoutTestCase):
         text = f"id,recipient,Amount in cents\na,{ADDRESS},500\n"
         self.assert_error(self.run_text(text, 1, "5.00", 1, column="amount=Amount in cents"), "control_mismatch")
         self.assert_paid_exactly([])
+
+    def test_option_in_the_message_acknowledges_a_title(self):
+        text = f'"-- O\'Neil  & Søn\nBonus"\nid,recipient,amount\na,{ADDRESS},1\nTotal,,1\n'
+        output = self.run_text(text, 1, "1", 1)
+        self.assert_error(output, "currency_mismatch", "line 1")
+        [option] = shlex.split(output["error"]["message"].rpartition(" give ")[2])
+        self.assert_paid_exactly([])
+        self.cluster.run_command("payout", self.get_path(f"text-{self.sender}.csv"), "--from", self.sender, option,
+                                 currency="USD", count=1, total="1", results=self.results_file)
+        self.assert_paid_exactly([Row("a", 2, 100)])
 
     def test_legs_with_a_scale_in_their_title_are_refused(self):
         legs = self.get_path("legs.csv")

@@ -1,7 +1,6 @@
 """A paid file runs again without its results file, after a program has rewritten a column of its --id template."""
 
 from harness import DEFAULT_BALANCE
-from known_failure import expect_known_failure
 from payout_case import PayoutTestCase
 
 
@@ -27,9 +26,11 @@ class RewrittenIdTest(PayoutTestCase):
         self.assertEqual(debit, 100)
 
     def test_date_that_became_a_serial_number_is_not_paid_again(self):
-        debit = self.pay_both_rows("2027-01-31,1042", "46418,1042")
-        with expect_known_failure("without its results file, a row whose id changed is paid again"):
-            self.assertEqual(debit, 100)
+        debit = self.pay_both_rows("2027-01-31,1042", "46418,1042", "2027-02,46000", "46419,46000")
+        self.assertEqual(debit, 200)
+
+    def test_number_in_the_range_of_serial_numbers_is_paid(self):
+        self.assertEqual(self.pay_both_rows("2027-01-31,1042", "46417,1042", "46418,1043"), 300)
 
     def test_date_that_a_spreadsheet_rewrote_is_not_paid_again(self):
         debit = self.pay_both_rows(*(f"{date},1042" for date in (

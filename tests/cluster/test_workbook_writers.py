@@ -10,7 +10,6 @@ from openpyxl.styles.differential import DifferentialStyle
 from openpyxl.styles.numbers import NumberFormat
 
 from harness import run_command
-from known_failure import expect_known_failure
 from payout_case import PayoutTestCase, Row, read_csv
 
 # LibreOffice 7.4 wrote these, by `soffice --headless --convert-to xlsx`. Both have ROWS, with a title, formulas, dates,
@@ -103,9 +102,9 @@ class WorkbookWriterTest(PayoutTestCase):
             (("A1", '="Amounts in "&"EUR"'), "xlsx_invalid", "A1 may state a unit, and is a formula"),
             (("A1", "Payroll", '@" in EUR"'), "xlsx_invalid", "A1 may state a unit, and has a number format"),
             (("A5", "Total", '@" in EUR"'), "xlsx_invalid", "A5 may state a unit, and has a number format"),
-            (("A1", date, '"Payroll in EUR, "mmm yyyy'), "currency_mismatch", '"EUR"'),
-            (("A1", 2027, '0" (000s)"'), "currency_mismatch", '"000"'),
-            (("C5", 1234.8, '0" EUR"'), "currency_mismatch", '"EUR"'),
+            (("A1", date, '"Payroll in EUR, "mmm yyyy'), "currency_mismatch", "in EUR"),
+            (("A1", 2027, '0" (000s)"'), "currency_mismatch", "000s"),
+            (("C5", 1234.8, '0" EUR"'), "currency_mismatch", 'EUR"'),
             (("C5", "=SUM(C3:C4)", '#,##0.00" EUR"'), "currency_mismatch", '"EUR"'),
             (("C5", "=SUM(C3:C4)", "[$€-407] #,##0.00"), "currency_mismatch", '"EUR"'),
         ]:
@@ -113,32 +112,33 @@ class WorkbookWriterTest(PayoutTestCase):
                 self.assert_error(self.pay_workbook(self.write_with_cell(*cell), 1), code, message_part)
         self.assert_paid_exactly([])
         for cell in [("A1", date, '"Payroll in USD, "mmm yyyy'), ("A1", date, "[$-409]m/d/yy h:mm AM/PM"),
-                     ("A1", 0.5, "0%"), ("C5", 1234.8, '"$"#,##0'), ("C5", "=SUM(C3:C4)", '"$"#,##0.00')]:
+                     ("A1", 0.5, "0.0"), ("C5", 1234.8, '"$"#,##0'), ("C5", "=SUM(C3:C4)", '"$"#,##0.00')]:
             self.pay_workbook(self.write_with_cell(*cell))
         self.assert_paid_exactly(ROWS)
 
-    def pay_and_export_balances(self, path):
-        self.cluster.start_command("payout", path, "--from", self.sender, currency="USD", count=2, total="1234.80",
-                                   plain_ids=True, results=self.results_file).process.communicate()
-        return self.cluster.export_balances()
-
     def test_footer_whose_uncomputed_formula_states_a_unit_is_refused(self):
-        balances = self.pay_and_export_balances(self.write_with_cell("D5", '="Amounts in "&"EUR"'))
-        with expect_known_failure("a footer's uncomputed formula is not checked for units"):
-            self.assertEqual(balances, self.initial_balances)
+        for formula in '="Amounts in "&"EUR"', '=SUM(C3:C4)&" EUR"', "=Units!A1", '=TEXT(SUM(C3:C4),"0 €")':
+            self.assert_refused(self.write_with_cell("D5", formula), "D5 may state a unit, and is a formula")
+        self.assert_paid_exactly([])
 
     def test_title_whose_conditional_format_states_a_unit_is_refused(self):
-        style = DifferentialStyle(numFmt=NumberFormat(numFmtId=170, formatCode='@" in EUR"'))
-        rule = Rule(type="expression", formula=["TRUE"], dxf=style)
-        balances = self.pay_and_export_balances(
-            self.write_with_openpyxl(lambda sheet: sheet.conditional_formatting.add("A1", rule)))
-        with expect_known_failure("a title's conditional number format is not checked for units"):
-            self.assertEqual(balances, self.initial_balances)
+        def write_with_rule(cell_range):
+            style = DifferentialStyle(numFmt=NumberFormat(numFmtId=170, formatCode='@" in EUR"'))
+            rule = Rule(type="expression", formula=["TRUE"], dxf=style)
+            return self.write_with_openpyxl(lambda sheet: sheet.conditional_formatting.add(cell_range, rule))
+
+        for cell_range, cell_name in ("A1", "A1"), ("B5:F9", "C5"):
+            self.assert_refused(write_with_rule(cell_range), f"{cell_name} may state a unit, and has a conditional")
+        self.assert_paid_exactly([])
+        self.pay_workbook(write_with_rule("E1:F9"))
+        self.assert_paid_exactly(ROWS)
 
     def test_title_whose_later_format_section_states_a_unit_is_refused(self):
-        balances = self.pay_and_export_balances(self.write_with_cell("A1", 0, '0;0;"Amounts in EUR"'))
-        with expect_known_failure("only the first section of a title's number format is checked for units"):
-            self.assertEqual(balances, self.initial_balances)
+        for cell in [("A1", 0, '0;0;"Amounts in EUR"'), ("A1", -1, '0;"Amounts in EUR"'),
+                     ("A1", 5, '[>9]0;"Amounts in EUR"'), ("C5", "=SUM(C3:C4)", '0;"Amounts in EUR"')]:
+            with self.subTest(cell):
+                self.assert_error(self.pay_workbook(self.write_with_cell(*cell), 1), "currency_mismatch", "in EUR")
+        self.assert_paid_exactly([])
 
     def test_numbered_copy_has_no_rounded_amount_and_keeps_the_unit_of_a_title(self):
         def number_rows(cell_name, *cell, expected_exit_code=0):

@@ -74,6 +74,7 @@ class PayoutFileTest : public testing::Test {
 };
 
 TEST_F(PayoutFileTest, ReadsOrdinaryFiles) {
+  profile.ignored_texts = {"Payroll in \"Euro Logistics\"", "Prepared by: RM"};
   for (const char* text : {
            "id,recipient,amount\na,42,1234.5\nb,2,3\n",
            ("\xEF\xBB\xBFPayroll in \"Euro Logistics\";;\r\n2;1.237,50\r\n\r\nAmount;RECIPIENT; Id ;Currency\r\n"
@@ -213,9 +214,8 @@ TEST_F(PayoutFileTest, RefusesTextThatMayStateAnotherUnit) {
                 AllOf(StartsWith("error currency_mismatch"), HasSubstr("line 3")))
         << text;
   }
-  for (const std::string text : {"Currency,USD", "Currency code: usd", "Amounts in US$", "All amounts in US dollars",
-                                 "Payroll January 2027", "Salaries paid in March", "Cost center 7", "Prepared by Mark",
-                                 "Total amount,\"$2,000.00\"", "Total 2 000", "sep=,"})
+  for (const std::string text : {"Currency,USD", "Currency: usd", "Amounts in US$", "Payroll January 2027", "sep=,",
+                                 "Salaries for March", "Total amount,\"$2,000.00\"", "2027-01-31,,7"})
     EXPECT_EQ(read_rows(fmt::format("{}\n{}", text, table), 1, 500), "a>2:500") << text;
   profile.column_assignments = {"amount=Net (EUR)"};
   EXPECT_THAT(read_rows("id,recipient,Net (EUR)\na,2,5", 1, 500), StartsWith("error currency_mismatch"));
@@ -228,8 +228,10 @@ TEST_F(PayoutFileTest, RecognizesNumericScalesAndAbbreviationsInATitle) {
   for (const char* title :
        {"January 2027 (000s)", "Amounts in 1,000 USD", "USD 1,000s", "Unit: 1000", "Ccy: eur", "in 1 000 USD"})
     EXPECT_THAT(read_title(title), StartsWith("error currency_mismatch")) << title;
-  for (const char* title : {"Amounts in U.S. dollars", "Paid in 2000", "Total 1 000 000", "Total 1,000", "Ccy: usd"})
-    EXPECT_EQ(read_title(title), "a>2:500") << title;
+  for (const char* title : {"USD/100", "USD 0.01", "10^3", "1e3", "USD ١٠٠٠"})
+    EXPECT_THAT(read_title(title), StartsWith("error currency_mismatch")) << title;
+  EXPECT_THAT(read_rows("id,recipient,amount,reference\na,2,5\nAmounts in,,,1000", 1, 500), HasSubstr("line 3"));
+  EXPECT_EQ(read_rows("id,recipient,amount\na,2,1000\nTotal,,1000", 1, 100000), "a>2:100000");
   currency = {{'C', 'A', 'D'}, 2};
   EXPECT_THAT(read_title("Payroll (U.S. dollars)"), StartsWith("error currency_mismatch"));
 }
@@ -239,19 +241,36 @@ TEST_F(PayoutFileTest, RecognizesAUnitInAnyCaseOfTheAmountColumn) {
     profile.column_assignments = {"amount=" + name};
     return read_rows("id,recipient," + name + "\na,2,5", 1, 500);
   };
-  for (const char* name :
-       {"amount_eur", "eur_amount", "AmountEUR", "AmountEur", "amountCents", "amountInCents", "amount_eur_net"})
+  for (const char* name : {"amount_eur", "eur_amount", "AmountEUR", "AmountEur", "amountCents", "amountInCents",
+                           "amount_eur_net", "amount_k", "amounteur", "Betrag TEUR"})
     EXPECT_THAT(read_column(name), StartsWith("error currency_mismatch")) << name;
-  for (const char* name : {"amount_usd", "AmountInUsd", "Top-up amount", "NetPay"})
-    EXPECT_EQ(read_column(name), "a>2:500") << name;
+  for (const char* name : {"amount_usd", "Amount ($)", "Net Pay"}) EXPECT_EQ(read_column(name), "a>2:500") << name;
 }
 
 TEST_F(PayoutFileTest, UnitThatTheCldrLacksIsRefused) {
-  for (const char* title : {"Payroll (Sterling)", "Payroll (RMB)", "USD mn"}) {
-    const bool is_accepted = read_file(fmt::format("{}\nid,recipient,amount\na,2,5", title), 1, 500).has_value();
-    expect_known_failure("an informal name of a unit is recognized only after \"in\" or \"currency\"",
-                         [&] { EXPECT_FALSE(is_accepted); });
+  for (const char* title : {"Payroll (Sterling)", "Payroll (RMB)", "USD mn", "Palkat tuhansina", "単位 千円", "\xA3"}) {
+    EXPECT_THAT(read_rows(fmt::format("{}\nid,recipient,amount\na,2,5", title), 1, 500),
+                StartsWith("error currency_mismatch"))
+        << title;
   }
+}
+
+TEST_F(PayoutFileTest, IgnoredTextAcknowledgesOnlyItsOwnLine) {
+  const std::string table = "id,recipient,amount\na,2,5\n";
+  for (const std::string text :
+       {"Currency code: usd", "All amounts in US dollars", "Salaries paid in March", "Cost center 7", "Total 2 000",
+        "Prepared by Mark", "Amounts in U.S. dollars", "Paid in 2000", "Total 1 000 000", "Ccy: usd"}) {
+    profile.ignored_texts = {};
+    EXPECT_THAT(read_rows(fmt::format("{}\n{}", text, table), 1, 500), HasSubstr("--ignore-text='" + text + "'"));
+    profile.ignored_texts = {text};
+    EXPECT_EQ(read_rows(fmt::format("{0}\n{1}{0},,5", text, table), 1, 500), "a>2:500");
+    for (const char* suffix : {" (000)", ",EUR", ",1000", "\nEUR"})
+      EXPECT_THAT(read_rows(text + suffix + "\n" + table, 1, 500), StartsWith("error currency_mismatch")) << suffix;
+  }
+  profile = load_payout_profile(write_file("plain-ids = true\nignore-text = ['netto']", "profile.toml"),
+                                {.column_assignments = {"amount=Netto"}, .ignored_texts = {"Acme  Inc."}})
+                .value();
+  EXPECT_EQ(read_rows("ACME,Inc.,2027\nid,recipient,Netto\na,2,5\nid,recipient,Netto", 1, 500), "a>2:500");
 }
 
 TEST_F(PayoutFileTest, RefusesADateThatASpreadsheetOfAnyLanguageRewrote) {
@@ -290,14 +309,18 @@ TEST_F(PayoutFileTest, ReferenceThatResemblesAHeaderIsText) {
   EXPECT_TRUE(read_payout_results(directory.get_path() / "results.csv", *file));
 }
 
-TEST_F(PayoutFileTest, MisreadFileIsRefusedDespiteControlValuesFromTheSameReading) {
-  for (const auto& [text, row_count, total] : {std::tuple("id,recipient,amount\na,2,5\nb,3,6\nTotal,8,11", 3, 2200),
-                                               {"id,recipient,amount,reference\na,7,1,250", 1, 100},
-                                               {"Palkat tuhansina\nid,recipient,amount\na,7,1", 1, 100}}) {
-    const bool is_accepted = read_file(text, row_count, total).has_value();
-    expect_known_failure("control values from a misread file confirm the misreading",
-                         [&] { EXPECT_FALSE(is_accepted); });
+TEST_F(PayoutFileTest, TotalsRowIsRefusedDespiteControlValuesThatIncludeIt) {
+  for (const char* rows : {"a,2,5\nb,3,6\nTotal,42,11", "Summe,42,11\na,2,5\nb,3,6"}) {
+    EXPECT_THAT(read_rows(std::string("id,recipient,amount\n") + rows, 3, 2200),
+                AllOf(HasSubstr("may be a total"), HasSubstr("pl-0000000042-1135")));
   }
+  for (const char* row : {"Total,pl-0000000042-1135,11", "INV-3,42,11"})
+    EXPECT_TRUE(read_file(std::string("id,recipient,amount\na,2,5\nb,3,6\n") + row, 3, 2200)) << row;
+}
+
+TEST_F(PayoutFileTest, MisreadFileIsRefusedDespiteControlValuesFromTheSameReading) {
+  const bool is_accepted = read_file("id,recipient,amount,reference\na,7,1,250", 1, 100).has_value();
+  expect_known_failure("control values from a misread file confirm the misreading", [&] { EXPECT_FALSE(is_accepted); });
 }
 
 TEST_F(PayoutFileTest, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {
@@ -329,6 +352,7 @@ TEST_F(PayoutFileTest, RefusesATotalThatEqualsAnOrdinaryRow) {
 }
 
 TEST_F(PayoutFileTest, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
+  profile.ignored_texts = {"Prepared by: RM"};
   EXPECT_EQ(read_rows("Prepared by: RM\nid,recipient,amount,reference\na,2,5,Total Rewards\nb,2,5,Sales\n"
                       "c,4,10,Chan Wai Sum",
                       3, 2000),

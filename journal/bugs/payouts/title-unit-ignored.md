@@ -9,7 +9,7 @@
 **Fix.** Titles, lines without a recipient and the amount column's name are checked; see the [decision](../../decisions/clients/shown-values.md). A row with more fields than the
 header is refused if its amount and the next field may be one number.
 
-Still open, if the control values come from the same misreading: a totals row with an id and a recipient, an amount whose second part fills an omitted
+[Later fixed](unknown-unit-in-title-paid.md) except for the split amount. Open at the time, if the control values come from the same misreading: a totals row with an id and a recipient, an amount whose second part fills an omitted
 reference, and a unit in another language. Each has an ordinary file with the same structure, which other tests require to pay.
 
 **Test.** `RefusesTextThatMayStateAnotherUnit` and `RefusesASplitAmountThatLengthensItsRow` in `payout_file_test.cpp`. The expected failure is

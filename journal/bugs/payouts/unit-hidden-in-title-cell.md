@@ -10,6 +10,6 @@
 
 **Cost.** A library's workbook with a formula above the header, even a sum, must be recalculated in a spreadsheet first.
 
-**Still open.** A footer may have an uncomputed formula, because every total that a library writes is one. `test_footer_whose_uncomputed_formula_states_a_unit_is_refused` is an expected failure.
+A footer's uncomputed formula was [fixed later](unknown-unit-in-title-paid.md).
 
 **Test.** `test_title_or_footer_that_may_show_a_unit_is_refused` in `test_workbook_writers.py`.

@@ -10,4 +10,4 @@
 
 **Test.** Two cases of `test_title_or_footer_that_may_show_a_unit_is_refused`, which failed without the fix.
 
-**Still open.** A title's conditional number format is not checked, nor are the sections for zero and negative numbers. The expected failures are `test_title_whose_conditional_format_states_a_unit_is_refused` and `test_title_whose_later_format_section_states_a_unit_is_refused`.
+A title's conditional number format and later sections were [fixed afterwards](unknown-unit-in-title-paid.md).

@@ -10,6 +10,6 @@
 **Fix.** A power of ten is a scale after "in" or "unit", or with a plural s. `000` continues only a number of up to three digits. A column's name is also split at capitals, and has a code
 in any case at its end or before "amount". `U.S.` is read as `US`.
 
-Still open: an informal name that the CLDR lacks, such as `Sterling`, `RMB` or `mn`, unless "in" or "currency" precedes it. Only a growing list of words, or refusing every title, would find it.
+Informal names, such as `Sterling`, remained until [another rule](unknown-unit-in-title-paid.md) replaced this one.
 
-**Test.** `RecognizesNumericScalesAndAbbreviationsInATitle` and `RecognizesAUnitInAnyCaseOfTheAmountColumn` in `payout_file_test.cpp`. The expected failure is `UnitThatTheCldrLacksIsRefused`.
+**Test.** `RecognizesNumericScalesAndAbbreviationsInATitle` and `RecognizesAUnitInAnyCaseOfTheAmountColumn` in `payout_file_test.cpp`.

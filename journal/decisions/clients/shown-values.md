@@ -15,11 +15,16 @@ and enough decimals, beside the wallet's currency. ICU maps a symbol's locale to
 
 Fonts, fills and drawings over a cell are not examined.
 
-**Decision for titles.** Text can only refuse a file. It does so for a currency's symbol, code or English name from the CLDR that is not the wallet's; for a scale
-beside a currency; and for any unknown word where a unit stands, after "in" or "currency". Five words that the CLDR lacks refuse anywhere: cent, pence, minor, thousand and million.
+**Decision for titles.** Nothing recognizes a unit. A line around the rows passes if it has only the wallet's currency, numbers that are no power of ten, and 29 fixed words of which no
+sequence states a unit. Any other line needs `--ignore-text` with its text. A workbook's cell must show a known text: an uncomputed formula other than a sum, or a conditional format, is refused.
+
+The first design refused the units that it knew: the CLDR's currencies, five English words, and unknown words after "in". Model testers passed it repeatedly, last with `Sterling`, `mn` and `USD/100`.
+A word that the new list lacks costs an option, not a payment, so the list need not grow.
 
 | Option | Why not |
 |---|---|
 | Refusing every title, as for legs | Exports commonly have one, and 0.3.0 paid them. |
+| Acknowledging every title, with no list | `Total` and `Payroll January 2027` would break most files, and the second changes each month. |
+| One flag for all titles | A profile would keep it, and hide next year's "in thousands". |
 | Accepting a title that names the wallet's currency | "Thousands of USD" does. |
 | The vocabularies of 0.2.1 | They took three files, grew with every test, and still missed Finnish. |

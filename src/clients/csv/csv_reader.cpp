@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <set>
 
 #include "csv/file_kind.hpp"
 #include "csv/record_parser.hpp"
@@ -141,6 +142,7 @@ std::string_view describe_cell_problem(CellKind kind, bool is_amount) {
     case CellKind::error_value:
       return "is a spreadsheet's error value";
     case CellKind::uncomputed_formula:
+    case CellKind::uncomputed_total:
       return "is a formula without a stored result; recalculate the workbook in a spreadsheet, and save it";
     case CellKind::unsupported_format:
       return "has a number format that may show another value; use General, or a format such as #,##0.00";
@@ -156,11 +158,6 @@ std::string_view describe_cell_problem(CellKind kind, bool is_amount) {
       return "is merged with other cells; unmerge them, and give each its value";
   }
   return {};
-}
-
-/// Returns true for the line "sep=" and the delimiter, which tells Excel how to split the file.
-bool is_delimiter_declaration(const CsvFields& fields) {
-  return fields.front() == "sep=" && std::all_of(fields.begin() + 1, fields.end(), std::mem_fn(&std::string::empty));
 }
 
 /// Returns true for the parts of 1,250.00 or 12,50.
@@ -219,6 +216,7 @@ class TableReader {
 
   /// Follows the last record, and reports the first cell of `range` that a row reads.
   void check_range(const CellRange& range) {
+    if (range.kind != CellKind::merged) check_outer_cells(range);
     for (size_t index = 0; index < field_indexes_.size(); ++index) {
       const size_t column_index = field_indexes_[index];
       if (column_index < range.first_column_index || column_index > range.last_column_index) continue;
@@ -259,22 +257,37 @@ class TableReader {
                                         format_cell_name(column_index, row_number), problem)};
   }
 
-  /// Such a record may state a unit, so `on_record_` gets the text of its number formats too. A footer may have an
-  /// uncomputed formula, as every total that a library writes is one.
+  void report_outer_cell(size_t column_index, uint64_t row_number, CellKind kind) {
+    errors_.add_error(row_number, {"xlsx_invalid", fmt::format("cell {} may state a unit, and {}",
+                                                               format_cell_name(column_index, row_number),
+                                                               describe_cell_problem(kind, /*is_amount=*/false))});
+  }
+
+  /// Such a record may state a unit, so `on_record_` gets every word that it shows, or the file is refused.
   void handle_title_or_footer(const SheetRow& row, CsvRecordKind kind) {
     if (!on_record_) return;
     CsvFields fields = row.fields;
-    for (const auto& [column_index, label] : row.format_labels) fields[column_index].append(" ").append(label);
+    for (size_t index = 0; index < fields.size(); ++index) {
+      if (fields[index].empty()) continue;
+      outer_cells_.emplace(index, row.number);
+      if (row.kinds[index] == CellKind::uncomputed_total) fields[index].clear();
+      if (row.kinds[index] == CellKind::formatted_text || row.kinds[index] == CellKind::uncomputed_formula)
+        report_outer_cell(index, row.number, row.kinds[index]);
+    }
+    for (const auto& [index, label] : row.format_labels)
+      fields[index].append(fields[index].empty() ? "" : " ").append(label);
     on_record_({kind, row.number, delimiter_, fields, row.kinds});
-    const auto cell_kind = std::ranges::find_if(row.kinds, [&](CellKind other) {
-      return other == CellKind::formatted_text ||
-             (other == CellKind::uncomputed_formula && kind == CsvRecordKind::title);
-    });
-    if (cell_kind == row.kinds.end()) return;
-    errors_.add_error(row.number,
-                      {"xlsx_invalid", fmt::format("cell {} may state a unit, and {}",
-                                                   format_cell_name(cell_kind - row.kinds.begin(), row.number),
-                                                   describe_cell_problem(*cell_kind, /*is_amount=*/false))});
+  }
+
+  void check_outer_cells(const CellRange& range) {
+    for (auto cell = outer_cells_.lower_bound({range.first_column_index, range.first_row_number});
+         cell != outer_cells_.end() && cell->first <= range.last_column_index;) {
+      const auto [column_index, row_number] = *cell;
+      if (row_number >= range.first_row_number && row_number <= range.last_row_number)
+        return report_outer_cell(column_index, row_number, range.kind);
+      cell = outer_cells_.lower_bound(
+          {column_index + (row_number > range.last_row_number ? 1 : 0), range.first_row_number});
+    }
   }
 
   /// Accepts a row only if the sheet shows each field that is read. Marks an amount that is a number.
@@ -393,6 +406,8 @@ class TableReader {
   // Of a workbook's records below the header.
   std::vector<uint32_t> row_numbers_;
   std::vector<uint32_t> skipped_row_numbers_;
+  /// The column index and row number of each non-empty cell of a title or footer.
+  std::set<std::pair<size_t, uint64_t>> outer_cells_;
 };
 
 Status read_workbook_table(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
@@ -456,6 +471,10 @@ Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format,
   RowErrors listed_errors(path, RowErrors::listed_count_max);
   if (errors == nullptr) errors = &listed_errors;
   return read_csv_file(format, *errors, on_row).and_then([&] { return errors->get_status(); });
+}
+
+bool is_delimiter_declaration(std::span<const std::string> fields) {
+  return fields.front() == "sep=" && std::ranges::all_of(fields.subspan(1), &std::string::empty);
 }
 
 bool is_same_column(std::string_view left, std::string_view right) {

@@ -76,6 +76,9 @@ Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHan
 Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row,
                      RowErrors* errors = nullptr);
 
+/// Returns true for the line "sep=" and the delimiter, which tells Excel how to split the file.
+bool is_delimiter_declaration(std::span<const std::string> fields);
+
 /// Returns true if both name the same column.
 bool is_same_column(std::string_view left, std::string_view right);
 

@@ -180,6 +180,8 @@ NumberFormat parse_number_format(std::string_view code) {
   for (size_t index = 0; index < sections.size(); ++index) {
     // With a condition, any section may apply to a positive number.
     if (sections[index].has_condition) format.kind = NumberFormat::Kind::unsupported;
+    if (const std::string_view label = trim_pattern(sections[index].literal_text, " :-()"); !label.empty())
+      format.all_labels.append(format.all_labels.empty() ? "" : " ").append(label);
     const std::string_view pattern = trim_pattern(sections[index].pattern, " ");
     if (index >= text_section_index || pattern.find('@') != std::string_view::npos)
       format.shows_text_unchanged &= pattern == "@" || pattern == "G";
@@ -198,9 +200,8 @@ NumberFormat get_builtin_number_format(uint64_t id) {
     return {NumberFormat::Kind::other_date};
   if (!is_within(1, 8) && !is_within(37, 44)) return {NumberFormat::Kind::unsupported};
   const bool has_decimals = id == 2 || id == 4 || is_within(7, 8) || is_within(39, 40) || is_within(43, 44);
-  return {.label = is_within(5, 8) || id == 42 || id == 44 ? "$" : "",
-          .is_plain = id == 1,
-          .decimal_count_max = has_decimals ? 2U : 0U};
+  const std::string label = is_within(5, 8) || id == 42 || id == 44 ? "$" : "";
+  return {.label = label, .all_labels = label, .is_plain = id == 1, .decimal_count_max = has_decimals ? 2U : 0U};
 }
 
 CellKind format_cell_number(double value, const NumberFormat& format, bool counts_days_from_1904, std::string& text) {

@@ -29,6 +29,8 @@ enum class CellKind : uint8_t {
   rounded_number,
   error_value,
   uncomputed_formula,
+  /// An uncomputed formula whose result is a number, as every total that a library writes is.
+  uncomputed_total,
 };
 
 struct NumberFormat {
@@ -37,6 +39,8 @@ struct NumberFormat {
   Kind kind = Kind::number;
   /// What a positive number is shown with, such as "$". A symbol with a locale becomes its currency's code.
   std::string label;
+  /// The literal text of all sections, any of which may show a number that is not positive or not known.
+  std::string all_labels;
   /// "General", "@" or only zeros, which show an integer as its digits.
   bool is_plain = false;
   /// For a format such as "00000".

@@ -68,6 +68,13 @@ bool is_string_text(std::string_view path) {
   return path == "/t" || path == "/r/t";
 }
 
+/// Of the operators that can follow a numeric function, only & yields a text.
+bool is_total_formula(std::string_view formula) {
+  constexpr std::array function_names{"SUM", "SUBTOTAL", "COUNT", "COUNTA", "ROUND"};
+  return formula.find('&') == std::string_view::npos &&
+         std::ranges::count(function_names, formula.substr(0, formula.find('('))) != 0;
+}
+
 /// Passes the start of each element of a small part to a function.
 class ElementVisitor : public XmlHandler {
  public:
@@ -212,7 +219,10 @@ class Workbook::SheetReader : public XmlHandler {
     }
     path.remove_prefix(cell_path.size());
     if (path.empty()) return finish_cell();
-    if (path == "/f") has_formula_ = true;
+    if (path == "/f") {
+      has_formula_ = true;
+      is_total_formula_ = is_total_formula(text);
+    }
     // Some writers give a cell both a value and an inline string, and the type selects one.
     if (type_ == "inlineStr") {
       has_value_ |= path == "/is";
@@ -306,7 +316,7 @@ class Workbook::SheetReader : public XmlHandler {
     const bool has_result = !value_.empty() || (has_value_ && type_ == "str");
     if (has_formula_ && !(has_result && workbook_.has_computed_formulas_)) {
       add_ranges(array_range_, CellKind::uncomputed_formula);
-      return CellKind::uncomputed_formula;
+      return is_total_formula_ ? CellKind::uncomputed_total : CellKind::uncomputed_formula;
     }
     if (value_.empty()) return CellKind::text;
     if (type_ == "n" || type_ == "d") return convert_number();
@@ -342,12 +352,12 @@ class Workbook::SheetReader : public XmlHandler {
   Status finish_cell() {
     const Result<CellKind> kind = convert_value();
     PROOFLEDGER_RETURN_IF_ERROR(kind);
-    if (*kind == CellKind::uncomputed_formula) value_ = "#N/A";
+    if (*kind >= CellKind::uncomputed_formula) value_ = "#N/A";
     if (value_.empty()) return {};
-    const std::string& label = get_cell_format().label;
-    const bool lacks_label = *kind == CellKind::localized_date || *kind == CellKind::unsupported_format ||
-                             *kind == CellKind::hidden_decimals || *kind == CellKind::uncomputed_formula;
-    if (lacks_label && !label.empty()) {
+    // Otherwise the field has the label, or the cell is a text.
+    const bool lacks_label = *kind > CellKind::formatted_number || (type_ == "n" && value_.starts_with('-')) ||
+                             (type_ == "n" && value_.substr(0, value_.find(' ')) == "0");
+    if (const std::string& label = get_cell_format().all_labels; lacks_label && !label.empty()) {
       row_.format_labels[column_index_] = label;
       row_size_ += label.size();
     }
@@ -387,6 +397,7 @@ class Workbook::SheetReader : public XmlHandler {
   /// The cells that an array formula fills.
   std::string array_range_;
   bool has_formula_ = false;
+  bool is_total_formula_ = false;
   bool has_value_ = false;
 };
 

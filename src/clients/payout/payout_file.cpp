@@ -106,6 +106,11 @@ bool is_address(std::string_view field) {
   return field.starts_with("pl-") || boost::istarts_with(field, "pl-", std::locale::classic());
 }
 
+/// Returns true for a field such as "Sum" or "Total", in any language.
+bool may_be_label(std::string_view field) {
+  return field.size() >= 3 && !may_be_wallet(field);
+}
+
 /// Rows whose fields are not parsed yet.
 struct RawChunk {
   std::vector<uint64_t> line_numbers;
@@ -120,6 +125,8 @@ struct ParsedChunk {
   RowChunk rows;
   std::vector<RowError> errors;
   DecimalSurvey survey;
+  /// Of the rows whose id is a word, and whose recipient has no checksum.
+  std::vector<uint64_t> label_line_numbers;
 };
 
 /// The part of the work on a chunk that does not depend on other chunks. Thread-safe.
@@ -158,6 +165,10 @@ class RowParser {
                                  amount_parser_.check_currency(fields[layout_.currency_index])}) {
       if (!status) chunk.errors.push_back({line_number, status.error()});
     }
+    const auto key_fields = fields.subspan(PayoutLayout::first_key_index, layout_.key_template.get_columns().size());
+    if (layout_.message_columns.empty() && std::ranges::any_of(key_fields, may_be_label) &&
+        !is_address(fields[PayoutLayout::recipient_index]))
+      chunk.label_line_numbers.push_back(line_number);
   }
 
   Status parse_key(std::span<const std::string_view> fields, PayoutRow& row) const {
@@ -233,7 +244,9 @@ class PayoutFileReader {
     if (!separator)
       return make_error(separator.error().code, "{} {}", errors_.get_path().string(), separator.error().message);
     PROOFLEDGER_RETURN_IF_ERROR(check_control_values(*separator));
-    if (unit_error_) errors_.add_error(unit_error_->line_number, unit_error_->error);
+    for (const auto& [message, line_number] : unit_errors_)
+      errors_.add_error(line_number, {"currency_mismatch", message});
+    report_totals_row();
     return errors_.get_status().map([&] { return std::move(file_); });
   }
 
@@ -287,19 +300,34 @@ class PayoutFileReader {
 
   /// The control values may come from the file itself, so they do not expose another unit.
   void check_units(const CsvRecord& record) {
-    if (!options_.has_control_values || unit_error_) return;
-    const bool is_header = record.kind == CsvRecordKind::header;
-    if (is_header) header_.assign(record.fields.begin(), record.fields.end());
-    const bool names_columns = std::ranges::equal(record.fields, header_);
-    const std::string text = names_columns ? layout_.format.required[PayoutLayout::amount_index]
-                                           : fmt::to_string(fmt::join(record.fields, " "));
-    const std::optional<std::string> word = unit_check_.find_other_unit(text, /*is_column_name=*/names_columns);
-    if (!word) return;
-    unit_error_ = {
-        record.line_number,
-        {"currency_mismatch",
-         fmt::format("{} may state another currency or unit than whole {}; if it does not, {}", quote_field(*word),
-                     get_currency_code(options_.currency), names_columns ? "rename the column" : "delete the line")}};
+    if (!options_.has_control_values || unit_errors_.size() == RowErrors::listed_count_max) return;
+    const std::span amount_name(&layout_.format.required[PayoutLayout::amount_index], 1);
+    if (record.kind == CsvRecordKind::header) {
+      header_.assign(record.fields.begin(), record.fields.end());
+      amount_column_index_ =
+          std::ranges::find_if(header_, [&](const std::string& name) { return is_same_column(name, amount_name[0]); }) -
+          header_.begin();
+    }
+    if (is_delimiter_declaration(record.fields)) return;
+    const Status status = std::ranges::equal(record.fields, header_)
+                              ? unit_check_.check_fields(amount_name)
+                              : unit_check_.check_fields(record.fields, amount_column_index_);
+    if (!status) unit_errors_.try_emplace(status.error().message, record.line_number);
+  }
+
+  /// A spreadsheet's totals row can have a label as its id, and a sum or a count as its recipient.
+  void report_totals_row() {
+    if (!options_.has_control_values || label_line_numbers_.empty() || file_.index.get_row_count() < 3) return;
+    file_.rows.visit_rows([&](const PayoutRow& row) {
+      if (row.amount != options_.total_amount - row.amount ||
+          !std::ranges::binary_search(label_line_numbers_, row.line_number))
+        return;
+      errors_.add_error(row.line_number,
+                        {"address_invalid",
+                         fmt::format("id {:?} has the sum of all other rows, so it may be a total; delete the row, or "
+                                     "if it is a payment, write its recipient as {}",
+                                     row.key, format_address(row.recipient))});
+    });
   }
 
   void add_skipped_line(uint64_t line_number) {
@@ -334,6 +362,7 @@ class PayoutFileReader {
           std::ranges::any_of(row.reference_text, [](uint8_t byte) { return byte > 0x7F; });
     }
     survey_.merge_from(chunk.survey);
+    std::ranges::copy(chunk.label_line_numbers, std::back_inserter(label_line_numbers_));
     file_.rows.append_chunk(chunk.rows);
   }
 
@@ -381,9 +410,12 @@ class PayoutFileReader {
   RawChunk raw_;
   std::vector<uint64_t> skipped_lines_;
   CsvFields header_;
-  UnitCheck unit_check_{options_.currency};
-  /// The first.
-  std::optional<RowError> unit_error_;
+  std::optional<size_t> amount_column_index_;
+  UnitCheck unit_check_{options_.currency, options_.profile.ignored_texts};
+  /// The first line number of each message.
+  std::map<std::string, uint64_t> unit_errors_;
+  /// See ParsedChunk.
+  std::vector<uint64_t> label_line_numbers_;
   OrderedPipeline<ParsedChunk> pipeline_{[this](const ParsedChunk& chunk) { add_chunk(chunk); }};
 };
 

@@ -5,6 +5,7 @@
 #include "payout/ordered_pipeline.hpp"
 #include "payout/payout.hpp"
 #include "payout/payout_results.hpp"
+#include "payout/row_key.hpp"
 #include "payout/row_payment.hpp"
 #include "wallet/reference.hpp"
 
@@ -72,8 +73,8 @@ class PayoutPlanner {
     const auto store_chunk = [&](Result<CheckedChunk> chunk) {
       if (!chunk) {
         status = tl::unexpected(chunk.error());
-      } else if (!chunk->rows.empty()) {
-        file_.rows.write_chunk(chunk->index, chunk->rows);
+      } else {
+        if (!chunk->rows.empty()) file_.rows.write_chunk(chunk->index, chunk->rows);
         changed_rows_.merge(chunk->changed_rows);
         for (const auto& [line_number, error] : chunk->row_errors) errors_.add_error(line_number, error);
       }
@@ -109,8 +110,40 @@ class PayoutPlanner {
       if (row.result.status == RowStatus::conflict || row.result.outcome == Outcome::aborted)
         chunk.changed_rows[row.id] = {has_failed, describe_operation(result, file_.options.currency)};
     }
+    PROOFLEDGER_RETURN_IF_ERROR(check_serial_dates(chunk));
     if (!has_used_id) chunk.rows.clear();
     return chunk;
+  }
+
+  /// A field such as 46418 is a valid number, so only the ledger can tell that its row was paid with a date there.
+  Status check_serial_dates(CheckedChunk& chunk) const {
+    // A spreadsheet rewrites only whole fields, and a number is a whole field only in a template.
+    if (file_.message || file_.options.profile.id_template.empty()) return {};
+    std::vector<KeyedPayment> payments;
+    std::vector<std::pair<const PayoutRow*, std::string>> candidates;
+    for (const PayoutRow& row : chunk.rows) {
+      if (row.result.status != RowStatus::unknown) continue;
+      for (std::string& key : list_keys_with_dates(row.key)) {
+        const Result<PaymentId> id = derive_payment_id(file_.options.chain_id, file_.options.sender, key);
+        // A file with both ids has two obligations.
+        if (!id || file_.index.find_row(*id)) continue;
+        payments.push_back({.id = *id, .operation = CancelId{}});
+        candidates.emplace_back(&row, std::move(key));
+      }
+    }
+    if (payments.empty()) return {};
+    const Result<std::vector<PaymentResult>> results = look_up_(payments);
+    PROOFLEDGER_RETURN_IF_ERROR(results);
+    for (size_t index = 0; index < payments.size(); ++index) {
+      if ((*results)[index].status == PaymentState::unused) continue;
+      const auto& [row, used_key] = candidates[index];
+      chunk.row_errors.push_back(
+          {row->line_number,
+           {"id_invalid", fmt::format("id {:?} may be the used id {:?}, whose date a spreadsheet has replaced by a "
+                                      "number; restore the date, or if the row is another obligation, change its id",
+                                      row->key, used_key)}});
+    }
+    return {};
   }
 
   void plan_row(PayoutRow& row, RecordedResult recorded) {

@@ -35,6 +35,7 @@ Result<PayoutProfile> parse_profile(std::string_view text) {
   PayoutProfile profile;
   PROOFLEDGER_RETURN_IF_ERROR(extract_strings(*table, "column", profile.column_assignments));
   PROOFLEDGER_RETURN_IF_ERROR(extract_strings(*table, "ignore-column", profile.ignored_columns));
+  PROOFLEDGER_RETURN_IF_ERROR(extract_strings(*table, "ignore-text", profile.ignored_texts));
   ScalarOptions options{profile};
   PROOFLEDGER_RETURN_IF_ERROR(assign_table(SettingsTable("profile", options), *table));
   const std::string& separator = profile.decimal_separator;
@@ -69,6 +70,7 @@ Result<PayoutProfile> load_payout_profile(const std::filesystem::path& path, con
   if (!profile) return make_error("usage_invalid", "--profile {}: {}", path.string(), profile.error().message);
   std::ranges::copy(overrides.column_assignments, std::back_inserter(profile->column_assignments));
   std::ranges::copy(overrides.ignored_columns, std::back_inserter(profile->ignored_columns));
+  std::ranges::copy(overrides.ignored_texts, std::back_inserter(profile->ignored_texts));
   profile->allows_plain_ids |= overrides.allows_plain_ids;
   for (const auto member : {&PayoutProfile::id_template, &PayoutProfile::decimal_separator, &PayoutProfile::encoding,
                             &PayoutProfile::sheet_name}) {

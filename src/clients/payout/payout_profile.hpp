@@ -11,6 +11,8 @@ struct PayoutProfile {
   /// "ROLE=NAME", for the roles id, recipient, amount, reference and currency. A later one overrides an earlier one.
   CsvFields column_assignments;
   CsvFields ignored_columns;
+  /// The texts around the rows that state no other unit. See UnitCheck.
+  CsvFields ignored_texts;
   /// See KeyTemplate. Empty for the column of the role id.
   std::string id_template;
   bool allows_plain_ids = false;

@@ -67,6 +67,33 @@ Status check_row_key(std::string_view key) {
   return {};
 }
 
+std::vector<std::string> list_keys_with_dates(std::string_view key) {
+  constexpr std::string_view digits = "0123456789";
+  constexpr std::string_view serial_number_min = "42005";
+  constexpr std::string_view serial_number_max = "54788";
+  std::vector<std::string> keys;
+  // Every serial number is a date here, since one change of formats can affect all columns.
+  std::string converted_key(key);
+  size_t converted_count = 0;
+  for (size_t end = key.find_last_of(digits); end != std::string_view::npos;) {
+    const size_t start = key.find_last_not_of(digits, end) + 1;
+    const std::string_view number = key.substr(start, end + 1 - start);
+    if (number.size() == serial_number_min.size() && number >= serial_number_min && number <= serial_number_max) {
+      std::string date;
+      format_cell_number(std::stod(std::string(number)), {NumberFormat::Kind::iso_date},
+                         /*counts_days_from_1904=*/false, date);
+      keys.push_back(std::string(key).replace(start, number.size(), date));
+      if (date.ends_with("-01"))
+        keys.push_back(std::string(key).replace(start, number.size(), date, 0, date.rfind('-')));
+      converted_key.replace(start, number.size(), date);
+      ++converted_count;
+    }
+    end = key.substr(0, start).find_last_of(digits);
+  }
+  if (converted_count > 1) keys.push_back(std::move(converted_key));
+  return keys;
+}
+
 Error make_duplicate_error(const std::string& key, uint64_t first_line_number) {
   return {"id_duplicate", fmt::format("id {:?} is also on line {}", key, first_line_number)};
 }

@@ -9,6 +9,10 @@ namespace proofledger {
 /// Fails with "id_invalid" unless `key` is printable ASCII that a spreadsheet does not rewrite.
 Status check_row_key(std::string_view key);
 
+/// Returns the keys that `key` may have been before a spreadsheet replaced a date by its serial number, such as 46418
+/// for 2027-01-31. It covers the years 2015 to 2049.
+std::vector<std::string> list_keys_with_dates(std::string_view key);
+
 /// Has the code "id_duplicate".
 Error make_duplicate_error(const std::string& key, uint64_t first_line_number);
 

@@ -2,33 +2,28 @@
 
 #include <set>
 
+#include "csv/csv_reader.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 
-/// Finds what a title may say about the unit of a file's amounts. Text can only refuse a file, and selects no reading.
+/// Checks the text around the rows of a file, which could state another currency, a subunit or a scale. It recognizes
+/// no unit: a text passes only if it cannot state one, or if --ignore-text names it.
 class UnitCheck {
  public:
-  explicit UnitCheck(const Currency& currency) : currency_(currency), parser_(currency) {}
+  UnitCheck(const Currency& currency, const CsvFields& ignored_texts);
 
-  /// Returns the first word of `text` that may state another currency, a subunit or a scale.
-  std::optional<std::string> find_other_unit(std::string_view text, bool is_column_name);
+  /// Fails with "currency_mismatch". `fields` are those of one line. The one at `amount_index`, if any, is below the
+  /// amounts, where any number is a total.
+  Status check_fields(std::span<const std::string> fields, std::optional<size_t> amount_index = std::nullopt) const;
 
  private:
-  struct Word;
-
-  static std::vector<Word> split_words(std::string_view text, bool splits_camel_case = false);
-  void load_currencies();
-  bool is_own_currency(const Word& word) const;
-  bool is_other_unit(const Word& word, const Word& previous) const;
+  bool is_neutral_text(std::string_view text, bool is_total) const;
 
   Currency currency_;
   AmountParser parser_;
-  // From the Unicode CLDR. Names are English and case-folded.
-  std::set<std::string> codes_;
-  std::set<std::string> own_words_;
-  /// Of other currencies: "euro", "pesos", and pairs such as "canadian dollar".
-  std::set<std::string> other_names_;
+  /// Normalized and case-folded.
+  std::set<std::string> ignored_texts_;
 };
 
 }  // namespace proofledger

@@ -13,7 +13,7 @@ inline Status check_output_path(const std::filesystem::path& path,
     return std::filesystem::equivalent(path, input_file, ignored_error);
   });
   if (is_input) return make_error(usage_error_code, "the output {} would overwrite an input", path.string());
-  return check_result_file(path);
+  return check_replaceable_content(path);
 }
 
 }  // namespace proofledger

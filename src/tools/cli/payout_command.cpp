@@ -334,6 +334,11 @@ void add_file_options(CLI::App& command, PayoutCommandOptions& options) {
   command.add_flag("--correct-failed", options.payout.corrects_failed_rows,
                    "Pay the failed rows that were edited since");
   add_format_options(command, options.input.profile);
+  command
+      .add_option("--ignore-text", options.input.profile.ignored_texts,
+                  "This title, footer or name of the amount column states no other unit")
+      ->allow_extra_args(false)
+      ->type_name("TEXT");
 }
 
 void add_approve_command(CommandLine& command_line, CLI::App& parent) {

@@ -22,6 +22,8 @@ Result<PayoutProfile> ProfileOptions::load_profile(const std::vector<std::filesy
   PROOFLEDGER_RETURN_IF_ERROR(check_option("--encoding", profile.encoding, "CSV", {FileKind::text}));
   PROOFLEDGER_RETURN_IF_ERROR(check_option("--decimal-separator", profile.decimal_separator, "CSV and xlsx",
                                            {FileKind::text, FileKind::zip_archive}));
+  PROOFLEDGER_RETURN_IF_ERROR(check_option("--ignore-text", fmt::to_string(fmt::join(profile.ignored_texts, "")),
+                                           "CSV and xlsx", {FileKind::text, FileKind::zip_archive}));
   return profile_file.empty() ? profile : load_payout_profile(profile_file, profile);
 }
 

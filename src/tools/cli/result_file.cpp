@@ -8,11 +8,12 @@
 #include "files/credentials.hpp"
 #include "files/output_file.hpp"
 #include "files/text_file.hpp"
+#include "payout/payout_results.hpp"
 
 namespace proofledger {
 
 // Only the content decides, since a copy of a key can have any name and mode.
-Status check_result_file(const std::filesystem::path& path) {
+Status check_replaceable_content(const std::filesystem::path& path) {
   std::error_code ignored_error;
   if (std::filesystem::is_regular_file(path, ignored_error)) {
     bool is_first_block = true;
@@ -25,6 +26,13 @@ Status check_result_file(const std::filesystem::path& path) {
     }));
   }
   return check_output_access(path);
+}
+
+Status check_result_file(const std::filesystem::path& path) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_replaceable_content(path));
+  if (!is_payout_results_file(path)) return {};
+  return make_error("file_exists", "{} has the results of a payout, which its next run needs; name another file",
+                    path.string());
 }
 
 Status write_result_file(const std::filesystem::path& path, std::string_view content) {

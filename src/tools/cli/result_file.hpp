@@ -10,6 +10,9 @@ namespace proofledger {
 
 /// Fails with "file_unwritable" unless `path` can be written, and with a usage error if its content is a key, a token,
 /// a token registry or a genesis. Leaves the file system unchanged.
+Status check_replaceable_content(const std::filesystem::path& path);
+
+/// Also fails, with "file_exists", for the results of a payout, which only that payout may replace.
 Status check_result_file(const std::filesystem::path& path);
 
 /// Calls check_result_file(), and atomically replaces the content of `path`.

@@ -7,7 +7,6 @@
 #include "files/key_file.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
-#include "payout/payout_results.hpp"
 
 namespace proofledger {
 namespace {
@@ -123,9 +122,7 @@ Status check_opening_role(AccountId account_id, const Account& account, const Re
 
 Status check_output_file(const std::filesystem::path& path, const std::vector<std::filesystem::path>& input_files) {
   PROOFLEDGER_RETURN_IF_ERROR(check_output_path(path, input_files));
-  if (!is_payout_results_file(path)) return {};
-  return make_error("file_exists", "{} has the results of a payout, which its next run needs; name another file",
-                    path.string());
+  return check_result_file(path);
 }
 
 Status check_new_draft_file(const std::filesystem::path& path) {
