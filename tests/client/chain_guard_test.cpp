@@ -3,6 +3,7 @@
 #include "client/payer.hpp"
 #include "client/simulated_client.hpp"
 #include "client/support/loopback_producer.hpp"
+#include "ledger/state_hash.hpp"
 
 namespace proofledger {
 namespace {
@@ -30,6 +31,28 @@ class ChainGuardTest : public testing::Test {
                 SubmissionStatus::chain_mismatch);
     }
     for (const ProducerBehavior& behavior : client.behaviors) EXPECT_EQ(behavior.received.size(), 0);
+  }
+
+  /// The producers in `indexes` have pruned the headers up to `height`. They report `state` if it is set.
+  void prune_headers(const std::vector<uint32_t>& indexes, Height height, std::optional<RegistryAnswer> state = {}) {
+    for (const uint32_t index : indexes) {
+      client.behaviors.at(index).find_answer = [=](const Query& query) -> std::optional<Answer> {
+        if (state && std::holds_alternative<RegistryQuery>(query)) return *state;
+        const auto* range = std::get_if<HeaderRangeQuery>(&query);
+        if (range == nullptr || range->first_height > height) return std::nullopt;
+        return QueryError{"pruned", "", false};
+      };
+    }
+  }
+
+  /// Returns a state far above `height`, whose generation has its lock at `lock_height`.
+  RegistryAnswer make_restored_state(Height height, Height lock_height) {
+    const Registry registry{.sequence = 1,
+                            .currencies = client.chain.get_context().genesis.currencies,
+                            .generations = {{.number = 9, .lock_height = lock_height}}};
+    BlockHeader header = make_test_headers(client.ledger.prove_finality(height).headers.front(), 1000).back();
+    header.state_root = hash_state_root(1, Hash(), hash_registry(registry));
+    return {{registry, 1, Hash()}, client.chain.make_finality_proof({header})};
   }
 
   SimulatedClient client;
@@ -100,6 +123,31 @@ TEST_F(ChainGuardTest, LostHeaderOfALiarOrOfStaleNodesStopsNothing) {
   client.submit_rounds(1);
   client.expect_all_applied(30s);
   for (const uint32_t index : {0, 1, 2}) EXPECT_EQ(client.behaviors.at(index).received.size(), 0);
+}
+
+TEST_F(ChainGuardTest, ProducersThatPrunedTheHeaderDoNotHideTheLoss) {
+  const Height height = pay_nonce(5);
+  prune_headers({0, 1}, height + 10);
+  restart_producers(all_indexes, [&] { client.ledger.restore_backup(height - 1); }, 5s);
+  expect_no_further_payment();
+}
+
+TEST_F(ChainGuardTest, DeclaredLossStopsTheClientIfEveryProducerPrunedTheHeader) {
+  const Height height = pay_nonce(5);
+  prune_headers(all_indexes, height + 10, make_restored_state(height, height - 1));
+  restart_producers(all_indexes, [] {}, 5s);
+  expect_no_further_payment();
+}
+
+TEST_F(ChainGuardTest, PruningAloneStopsNothing) {
+  for (const bool has_generation : {false, true}) {
+    const Height height = pay_nonce(has_generation ? 6 : 5);
+    prune_headers(all_indexes, height + 10,
+                  has_generation ? std::optional(make_restored_state(height, height + 10)) : std::nullopt);
+    client.get_producer_host(3).crash();
+    restart_producers({0, 1, 2}, [] {}, 5s);
+  }
+  EXPECT_EQ(client.submit_and_wait(client.make_transfer({.nonce = 7})).status, SubmissionStatus::finalized);
 }
 
 TEST_F(ChainGuardTest, ComparesTheHeadersOfAnOpenConnection) {

@@ -15,7 +15,7 @@ returns the newest seen header. That gates submissions and queries in one place,
 | Letting unconfirmed connections raise the newest header | A second reconnection would then be checked against the new chain, and pass. |
 
 The last common height is a lower bound: the highest sampled header that the chain still has, or the lock of the first later generation. The client cannot do better, since it
-never had the other headers. A producer that has lost or pruned the header cannot be checked, and is used.
+never had the other headers. A producer that has lost or pruned the header was [at first used unchecked](../../bugs/sdk/pruned-header-hid-a-restore.md).
 
 ## Statements
 

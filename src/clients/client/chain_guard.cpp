@@ -20,7 +20,9 @@ void ChainGuard::handle_connection(uint32_t producer_index) {
 }
 
 void ChainGuard::send_request(uint32_t producer_index, const Query& query) {
-  checks_.at(producer_index).next_request_time = scheduler_.get_time() + settings_.query_timeout;
+  Check& check = checks_.at(producer_index);
+  check.next_request_time = scheduler_.get_time() + settings_.query_timeout;
+  check.awaits_registry = std::holds_alternative<RegistryQuery>(query);
   pool_.send_request(producer_index, QueryRequest{chain_check_request_id, query});
 }
 
@@ -35,8 +37,12 @@ Status ChainGuard::handle_answer(uint32_t producer_index, const Answer& answer) 
       // Unlike a header query, it is answered only from a state that other holders confirm to be current. With stale
       // reads any state answers it, so the node may only lag, and stays unused until it has the header.
       if (!settings_.allows_stale_reads) send_request(producer_index, RegistryQuery());
-    } else if (!had_other_header && (!error->is_retryable || error->code == "pruned" || error->code == "unavailable")) {
-      // This producer cannot be checked. The others are, and every header that it sends is compared.
+    } else if (error->code == "pruned" || error->code == "unavailable") {
+      if (check.awaits_registry) return {};
+      if (!check.unavailable_time) check.unavailable_time = scheduler_.get_time();
+      send_request(producer_index, RegistryQuery());
+    } else if (!had_other_header && !error->is_retryable) {
+      // Such as a refusal of the token, which the caller must see.
       confirm_connection(producer_index);
     }
     return {};
@@ -44,7 +50,8 @@ Status ChainGuard::handle_answer(uint32_t producer_index, const Answer& answer) 
   const auto* registry = std::get_if<RegistryAnswer>(&answer);
   const FinalityProof* proof = registry != nullptr ? &registry->finality : std::get_if<FinalityProof>(&answer);
   if (proof == nullptr) return make_error("answer_invalid", "the answer to a header query has another type");
-  if (Status status = verifier_.verify_finality(*proof); !status) {
+  if (Status status = registry != nullptr ? verifier_.verify_registry(*registry) : verifier_.verify_finality(*proof);
+      !status) {
     if (status.error().code != "epoch_unknown") record_missing_header(check);
     return status;
   }
@@ -60,14 +67,41 @@ Status ChainGuard::handle_answer(uint32_t producer_index, const Answer& answer) 
     record_missing_header(check);
   } else if (proof->headers.front().height <= check.height) {
     confirm_connection(producer_index);
+  } else if (registry != nullptr && check.unavailable_time) {
+    check_generations(producer_index, registry->proof.registry);
   }
   return {};
 }
 
+// Producers that can show a header decide, and a later one confirms this producer too. Without any, only a declared
+// loss can be found.
+void ChainGuard::check_generations(uint32_t producer_index, const Registry& registry) {
+  Check& check = checks_.at(producer_index);
+  if (std::ranges::any_of(checks_, [](const auto& entry) {
+        return !entry.second.unavailable_time && (entry.second.lacks_header || entry.second.has_other_header);
+      })) {
+    return;
+  }
+  const size_t answered_count = pool_.list_connected().size() + std::ranges::count_if(checks_, [](const auto& entry) {
+                                  return entry.second.unavailable_time.has_value();
+                                });
+  if (answered_count < pool_.get_indexes().size() &&
+      scheduler_.get_time() < check.unavailable_time.value_or(TimePoint()) + settings_.attempt_timeout) {
+    return;
+  }
+  const bool may_be_lost = std::ranges::any_of(registry.generations, [&](const Generation& generation) {
+    return generation.lock_height < check.height &&
+           verifier_.precedes_generation(seen_chain_.get_newest_proof(), generation);
+  });
+  if (!may_be_lost) return confirm_connection(producer_index);
+  if (pool_.list_connected().empty()) record_missing_header(check);
+}
+
 void ChainGuard::handle_tick() {
-  for (const auto& [producer_index, check] : checks_) {
-    if (scheduler_.get_time() >= check.next_request_time)
-      send_request(producer_index, HeaderRangeQuery{check.height, check.height});
+  for (auto& [producer_index, check] : checks_) {
+    if (scheduler_.get_time() < check.next_request_time) continue;
+    if (check.unavailable_time) check.height = seen_chain_.get_newest_proof().headers.back().height;
+    send_request(producer_index, HeaderRangeQuery{check.height, check.height});
   }
 }
 

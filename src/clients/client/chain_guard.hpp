@@ -33,9 +33,15 @@ class ChainGuard {
     bool lacks_header = false;
     /// Its last answer had another header. That counts if the next one is a current state.
     bool has_other_header = false;
+    /// Since then, it has reported the header as pruned or lost.
+    std::optional<TimePoint> unavailable_time;
+    /// The last request is a RegistryQuery.
+    bool awaits_registry = false;
   };
 
   void send_request(uint32_t producer_index, const Query& query);
+  /// Decides about a producer that cannot show the header, and whose verified state above it has `registry`.
+  void check_generations(uint32_t producer_index, const Registry& registry);
   void confirm_connection(uint32_t producer_index);
   void record_missing_header(Check& check);
   void declare_mismatch();

@@ -43,6 +43,8 @@ class FinalityVerifier {
   /// Returns true if the proof ends over header_range_size_max blocks below the lock of each generation that its
   /// certificate precedes. Only a restore that loses an earlier generation can lose such a block.
   bool is_far_below_locks(const FinalityProof& proof) const;
+  /// Returns true if the certificate is from before the view floor of `generation`.
+  bool precedes_generation(const FinalityProof& proof, const Generation& generation) const;
   /// Records that the chain of the last head has these consecutive headers.
   void confirm_headers(Height first_height, std::span<const Hash> header_hashes);
   /// Returns the hash that the chain of the last head is known to have at `height`.
@@ -52,8 +54,6 @@ class FinalityVerifier {
 
  private:
   Status verify_cached_certificate(const QuorumCertificate& certificate);
-  /// Returns true if the certificate is from before the view floor of `generation`.
-  bool precedes_generation(const FinalityProof& proof, const Generation& generation) const;
 
   const EpochSource* epochs_ = nullptr;
   std::function<Status(const QuorumCertificate&)> verify_certificate_;
