@@ -67,6 +67,30 @@ class ObjectTransferTest(ObjectStoreTestCase):
         self.proxy.intercept_request = lambda request: None
         wait_until("the finding is gone", lambda: not self.fetch_findings())
 
+    def test_snapshot_with_a_lasting_server_error_is_reported_and_does_not_prevent_a_download(self):
+        def fail_requests(method):
+            self.proxy.intercept_request = lambda request: (
+                (500, b"") if request.command == method and "/snapshots/parts/" in request.path else None)
+
+        fail_requests("PUT")
+        self.replace_setting(NAME, "[ingress]", "[producer]\nsnapshot_interval_transactions = 1\n[ingress]")
+        self.cluster.restart_node(NAME)
+        height = self.assert_payment_applies(self.cluster)["height"]
+        self.wait_until_shipped(height)
+        self.assertIn("store0", wait_until("the store is reported",
+                                           lambda: self.fetch_findings().get("shipping_behind")))
+        self.proxy.intercept_request = lambda request: None
+        wait_until("the finding is gone", lambda: not self.fetch_findings())
+        self.wait_until_shipped(height, field="snapshot_height")
+        self.cluster.stop()
+        *older_keys, _ = sorted(self.servers[0].list_keys(self.key_root + "snapshots/lists/"))
+        for key in older_keys:
+            self.servers[0].send_request("DELETE", "/" + key)
+        fail_requests("GET")
+        backup = self.download_backup()
+        self.assertEqual((backup["complete"], backup["snapshot_height"]), (True, 0))
+        self.assertGreaterEqual(backup["last_block_height"], height)
+
     def test_holder_copes_without_ranges_reports_a_foreign_head_and_cancels_requests(self):
         range_event = threading.Event()
 

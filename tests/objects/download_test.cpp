@@ -57,6 +57,19 @@ TEST_F(DownloadTest, DamagedBlockNeedsAnIntactCopy) {
   EXPECT_EQ(get_error_code(verify_backup(output_directory)), "backup_incomplete");
 }
 
+TEST_F(DownloadTest, MissingBlockBelowTheSnapshotMakesTheBackupIncomplete) {
+  for (int count = 0; count < 3; ++count) holder.append_blocks(5);
+  ship_chain(holder);
+  ship_snapshot(holder, 10);
+  get_store().objects.erase(keys.get_block_key(holder.get_key(9)));
+  const BackupInventory inventory = download().value().backup.inventory;
+  EXPECT_FALSE(inventory.is_complete());
+  EXPECT_EQ(inventory.missing_block_count, 1);
+  EXPECT_EQ(inventory.final_height, 15);
+  get_store().objects.erase(keys.get_block_key(holder.get_key(11)));
+  EXPECT_EQ(get_error_code(download()), "object_damaged");
+}
+
 TEST_F(DownloadTest, RunOfAnotherHeaderIsRefused) {
   TestHolder other(stores);
   holder.append_blocks(3, 1);

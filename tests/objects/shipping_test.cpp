@@ -1,5 +1,5 @@
 #include "objects/object_fixture.hpp"
-#include "support/known_failure.hpp"
+#include "objects/store_scrubber.hpp"
 
 namespace proofledger {
 namespace {
@@ -27,7 +27,8 @@ TEST_F(ShippingTest, FailureAtAnyWriteLeavesADownloadablePrefix) {
     holder.append_blocks(4);
     get_store().remaining_write_count = write_count;
     EXPECT_EQ(get_error_code(holder.ship_all_blocks(shipper)), "object_store_failed");
-    EXPECT_EQ(download().value().backup.inventory.final_height, holder.get_height() - 4);
+    // The last write is that of the head, without which the run is found too.
+    EXPECT_EQ(download().value().backup.inventory.final_height, holder.get_height() - (write_count == 5 ? 0 : 4));
     ASSERT_TRUE(holder.ship_all_blocks(shipper));
     EXPECT_EQ(download().value().backup.inventory.final_height, holder.get_height());
   }
@@ -86,14 +87,53 @@ TEST_F(ShippingTest, BlocksAfterALostOneAreShipped) {
   holder.append_blocks(10);
   BlockShipper& shipper = holder.create_shipper(get_store());
   ASSERT_TRUE(holder.ship_all_blocks(shipper));
-  holder.header_store->append(chain.make_finality_proof(make_test_headers(holder.header_store->get_last_header(), 1)));
+  const auto lost_blocks = make_test_branch(holder.get_key(10), 1);
+  auto headers = make_test_headers(holder.header_store->get_last_header(), 1);
+  headers[0].ordering_id = lost_blocks[0]->block->get_key().ordering_id;
+  holder.header_store->append(chain.make_finality_proof(headers));
   holder.append_blocks(10);
-  Result<Height> shipped_height = 0;
-  for (int attempt = 0; attempt < 3; ++attempt) shipped_height = shipper.ship_next_blocks(holder.get_height(), {});
-  // A step uploads its blocks concurrently, so one that fails can still leave the object of the last.
-  const bool is_shipped = shipped_height.value_or(0) == holder.get_height() &&
-                          get_store().objects.contains(keys.get_block_key(holder.get_key(holder.get_height())));
-  expect_known_failure("shipping stops at a block that every holder has lost", [&] { EXPECT_TRUE(is_shipped); });
+  // Another holder may have it.
+  for (const HeightRange range : {HeightRange{1, 11}, HeightRange{12, 20}})
+    EXPECT_EQ(get_error_code(shipper.ship_next_blocks(21, {}, {&range, 1})), "shipping_blocked");
+  EXPECT_EQ(download().value().last_header.height, 10);
+  EXPECT_EQ(shipper.ship_next_blocks(21, {}, std::array{HeightRange{11, 12}}).value(), 21);
+  EXPECT_TRUE(get_store().objects.contains(keys.get_block_key(holder.get_key(21))));
+
+  // A later process finds the gap long before its pass does.
+  holder.append_blocks(2000);
+  BlockShipper& later_shipper = holder.create_shipper(get_store());
+  while (later_shipper.ship_next_blocks(2021, {}, std::array{HeightRange{11, 12}}).value() < 2021) continue;
+  StoreScrubber scrubber(holder.get_local_chain(), stores[0], later_shipper, 0);
+  EXPECT_EQ(scrubber.run_step(2021, 0, {}).value().unrepaired_height, 11);
+  holder.block_store->append_blocks(lost_blocks);
+  EXPECT_EQ(scrubber.run_step(2021, 0, {}).value().unrepaired_height, 0);
+  EXPECT_TRUE(download().value().backup.inventory.is_complete());
+}
+
+TEST_F(ShippingTest, LostHeadHidesNoShippedBlock) {
+  holder.append_blocks(10);
+  ship_chain(holder);
+  for (const size_t block_count : {1, 1013, 2100}) {
+    holder.append_blocks(block_count);
+    BlockShipper& shipper = holder.create_shipper(get_store());
+    ASSERT_TRUE(holder.ship_all_blocks(shipper));
+    get_store().objects.erase(shipper.get_head_key());
+    EXPECT_EQ(download().value().last_header, holder.header_store->get_last_header());
+  }
+  get_store().objects.at(keys.get_run_key(holder.get_name(holder.get_height()))).clear();
+  EXPECT_THAT(download().error().message, testing::HasSubstr("the head " + format_header_name(holder.get_name(10))));
+}
+
+TEST_F(ShippingTest, GenerationWithoutAHeadNeedsAChoice) {
+  holder.append_blocks(10);
+  ship_chain(holder);
+  holder.start_generation({.number = 7, .lock_height = 10}, 100);
+  BlockShipper& shipper = holder.create_shipper(get_store());
+  ASSERT_TRUE(holder.ship_all_blocks(shipper, 7));
+  get_store().objects.erase(shipper.get_head_key());
+  EXPECT_EQ(get_error_code(download()), "history_forked");
+  for (const Height height : {10, 111})
+    EXPECT_EQ(download({.head = holder.get_name(height)}).value().last_header.height, height);
 }
 
 TEST_F(ShippingTest, DownloadKeepsTheBlocksAfterTheLastCertificate) {
@@ -163,6 +203,14 @@ TEST_F(BranchTest, NewGenerationWinsAndChangesNoObjectOfTheLostChain) {
   EXPECT_EQ(report.last_header, restored_holder.header_store->get_last_header());
   EXPECT_THAT(report.branch.other_heads, testing::ElementsAre(ChainHead{0, holder.get_name(1100)}));
   EXPECT_EQ(download({.head = holder.get_name(1100)}).value().last_header, holder.header_store->get_last_header());
+}
+
+TEST_F(BranchTest, LostHeadOfALongerBranchDoesNotSelectTheLostChain) {
+  restored_holder.append_blocks(100);
+  BlockShipper& shipper = restored_holder.create_shipper(get_store());
+  ASSERT_TRUE(restored_holder.ship_all_blocks(shipper, 7));
+  get_store().objects.erase(shipper.get_head_key());
+  EXPECT_EQ(get_error_code(download()), "history_forked");
 }
 
 TEST_F(BranchTest, HeadOfALaggingStoreHidesNoLaterBlock) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "objects/chain_heads.hpp"
+#include "objects/generation_starts.hpp"
 #include "objects/object_reads.hpp"
 
 namespace proofledger {
@@ -103,6 +104,85 @@ Result<Branch> read_newest_branch(const ObjectStores& stores, const ChainContext
   }
 }
 
+using RunNames = std::map<HeaderName, ObjectStores, std::greater<>>;
+
+/// Returns the stores that have each run above `height`, up to the first segment without a run.
+Result<RunNames> list_runs_above(const ObjectStores& stores, const ObjectKeys& keys, Height height) {
+  RunNames runs;
+  for (const auto& store : stores) {
+    for (Height segment_height = height + 1;; segment_height += object_segment_height_count) {
+      const auto texts = store->list_objects(keys.get_run_prefix(segment_height));
+      PROOFLEDGER_RETURN_IF_ERROR(texts);
+      if (texts->empty()) break;
+      for (const std::string& text : *texts) {
+        if (const auto name = parse_header_name(text); name && name->height > height) runs[*name].push_back(store);
+      }
+    }
+  }
+  return runs;
+}
+
+/// Returns the names of the runs that lead from `head` to `name`, ascending, or none if `name` is on another branch or
+/// a generation starts between them. Those runs could be a rehearsal's, whose head an operator has deleted.
+Result<std::vector<HeaderName>> trace_continuation(const ObjectStores& stores, const ObjectKeys& keys,
+                                                   const HeaderName& head, HeaderName name) {
+  const BlockReader read_block = [&](const BlockKey& key) {
+    return read_any_copy(stores, keys.get_block_key(key),
+                         [&](ByteSpan content) { return decode_block_object(content, key); });
+  };
+  std::vector<HeaderName> names;
+  for (bool has_reached_head = false; !has_reached_head;) {
+    if (name.height <= head.height) return {};
+    const auto run = read_header_run(stores, keys, name);
+    PROOFLEDGER_RETURN_IF_ERROR(run);
+    for (const auto& [header, certificate] : run->entries) {
+      if (header.height <= head.height) continue;
+      const auto start = read_generation_start(header, read_block);
+      PROOFLEDGER_RETURN_IF_ERROR(start);
+      if (*start) return {};
+    }
+    names.push_back(name);
+    name = run->get_parent_name();
+    has_reached_head = name == head || contains_header(*run, head);
+  }
+  std::ranges::reverse(names);
+  return names;
+}
+
+/// A shipper writes a run before its head, and a store can lose or hide a head.
+Result<Branch> follow_unlisted_runs(const ObjectStores& stores, const ObjectKeys& keys, Branch branch) {
+  const HeaderName head = branch.run_names.back();
+  const auto runs = list_runs_above(stores, keys, head.height);
+  PROOFLEDGER_RETURN_IF_ERROR(runs);
+  const auto read_timestamp = [&](const HeaderName& name) {
+    return read_header_run(stores, keys, name).map([](const HeaderRun& run) {
+      return run.entries.back().header.timestamp_ms;
+    });
+  };
+  const Result<uint64_t> head_timestamp_ms = read_timestamp(head);
+  PROOFLEDGER_RETURN_IF_ERROR(head_timestamp_ms);
+  for (const auto& [name, run_stores] : *runs) {
+    const auto add_advice = [&, text = format_header_name(name)](const Error& error) {
+      return make_error(error.code, "{}. No head names the run {}; select it or the head {} with --head", error.message,
+                        text, format_header_name(head));
+    };
+    const Result<uint64_t> timestamp_ms = read_timestamp(name);
+    if (!timestamp_ms) return add_advice(timestamp_ms.error());
+    // Such as one of a chain that a restore has lost.
+    if (*timestamp_ms < *head_timestamp_ms) continue;
+    const Result<bool> splits_recovery = run_stores.front()->has_object(keys.get_split_key(name));
+    PROOFLEDGER_RETURN_IF_ERROR(splits_recovery);
+    if (*splits_recovery) continue;
+    const auto names = trace_continuation(stores, keys, head, name);
+    if (!names) return add_advice(names.error());
+    if (names->empty())
+      return add_advice({"history_forked", "the stores have later blocks of another branch or generation"});
+    std::ranges::copy(*names, std::back_inserter(branch.run_names));
+    break;
+  }
+  return branch;
+}
+
 }  // namespace
 
 Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& chain, std::optional<HeaderName> head) {
@@ -121,7 +201,9 @@ Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& cha
                       listing_status.error().message, advice);
   }
   if (heads.empty()) return make_error("history_missing", "no store has an object under {}", keys.get_head_prefix());
-  return read_newest_branch(stores, chain, heads);
+  return read_newest_branch(stores, chain, heads).and_then([&](Branch branch) {
+    return follow_unlisted_runs(stores, keys, std::move(branch));
+  });
 }
 
 }  // namespace proofledger

@@ -15,7 +15,9 @@ struct Branch {
 /// Follows the hashes of the headers from `head` to the genesis. Without `head`, it takes the highest head of the
 /// highest generation, and fails with "history_forked" if classify_head() finds another one conflicting. It repeats
 /// that among the heads which extend the selected one. Every store must then answer, because any may have the newest
-/// head. Fails with "history_missing" if there is none. Blocking.
+/// head. A store may also have lost that head, so it continues with the runs above it, and fails with "history_forked"
+/// if one of them that is not older is on another branch or follows a recovery. Fails with "history_missing" if there
+/// is no head. Blocking.
 Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& chain, std::optional<HeaderName> head);
 
 }  // namespace proofledger

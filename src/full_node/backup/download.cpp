@@ -54,7 +54,7 @@ class Download {
     PROOFLEDGER_RETURN_IF_ERROR(snapshot_height);
     const Height offloaded_height = options_.skips_old_blocks ? round_down_to_object_segment(*snapshot_height) : 0;
     if (offloaded_height != 0) write_offloaded_height(file_system_, directory_, chain_.chain_id, offloaded_height);
-    PROOFLEDGER_RETURN_IF_ERROR(download_blocks(offloaded_height + 1));
+    PROOFLEDGER_RETURN_IF_ERROR(download_blocks(offloaded_height + 1, *snapshot_height));
     const auto finality_copy = FinalityCopyFile::open(file_system_, directory_, chain_.chain_id, get_final_height());
     PROOFLEDGER_RETURN_IF_ERROR(finality_copy);
     if (last_certificate_) (*finality_copy)->write_certificate(*last_certificate_);
@@ -251,7 +251,8 @@ class Download {
     return true;
   }
 
-  Status download_blocks(Height first_height) {
+  /// A restore needs no block below `snapshot_height`, so one that no store has only makes the backup incomplete.
+  Status download_blocks(Height first_height, Height snapshot_height) {
     auto block_store = BlockStore::open(file_system_, directory_ / "blocks", chain_.chain_id);
     if (!block_store || !has_only_needed_blocks(**block_store, first_height)) {
       block_store = nullptr;
@@ -266,8 +267,10 @@ class Download {
         PROOFLEDGER_RETURN_IF_ERROR(key);
         if ((*block_store)->has_intact_record(*key)) return {};
         auto block = read_block(*key);
-        if (!block && is_object_damage(block.error()))
+        if (!block && is_object_damage(block.error())) {
+          if (key->height < snapshot_height) return {};
           block.error().message += fmt::format(". A --height below {} omits it, and all later blocks", key->height);
+        }
         return block.map([&](const OrderedBlockPtr& value) { blocks[index] = value; });
       });
       PROOFLEDGER_RETURN_IF_ERROR(status);

@@ -28,9 +28,9 @@ struct DownloadReport {
   BlockHeader last_header;
 };
 
-/// Fails with "object_damaged" if no store has an intact copy of a needed block or header, with "history_missing" if
-/// the branch ends below `options.height`, with "height_splits_recovery" if the last certificate is between a
-/// generation's lock and its start, or like select_branch(). The output then has no manifest.
+/// Fails with "object_damaged" if no store has an intact copy of a header, or of a block from the snapshot on, with
+/// "history_missing" if the branch ends below `options.height`, with "height_splits_recovery" if the last certificate
+/// is between a generation's lock and its start, or like select_branch(). The output then has no manifest.
 Result<DownloadReport> download_backup(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain,
                                        const DownloadOptions& options);
 

@@ -80,7 +80,8 @@ bool BlockShipper::splits_recovery(Height height, Height final_height, std::span
   });
 }
 
-Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<const Generation> generations) {
+Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<const Generation> generations,
+                                              std::span<const HeightRange> lost_ranges) {
   // Readers skip an unreachable store, and at height 0 the rest sends no request.
   if (!store_.is_reachable()) PROOFLEDGER_RETURN_IF_ERROR(store_.has_object(head_key_));
   // This also finds a bucket that was emptied, and shows whether an idle store is reachable.
@@ -98,11 +99,13 @@ Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<con
     const Height last_height =
         std::min({final_height, shipped_name_->height + object_step_block_count,
                   round_down_to_object_segment(shipped_name_->height) + object_segment_height_count});
-    const Status status = read_header_name(last_height).and_then(std::bind_front(&BlockShipper::ship_run, this));
+    is_head_allowed = !splits_recovery(last_height, final_height, generations);
+    const Status status = read_header_name(last_height).and_then([&](const HeaderName& name) {
+      return ship_run(name, lost_ranges, is_head_allowed);
+    });
     // Another holder may ship what this one lacks.
     if (!status && status.error().code == "shipping_blocked") shipped_name_.reset();
     PROOFLEDGER_RETURN_IF_ERROR(status);
-    is_head_allowed = !splits_recovery(last_height, final_height, generations);
   }
   if (splits_recovery(shipped_name_->height, final_height, generations)) return written_head_.name.height;
   const uint64_t generation = generations.empty() ? 0 : generations.back().number;
@@ -116,7 +119,8 @@ Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<con
   return shipped_name_->height;
 }
 
-Status BlockShipper::ship_run(const HeaderName& last_name) {
+Status BlockShipper::ship_run(const HeaderName& last_name, std::span<const HeightRange> lost_ranges,
+                              bool is_head_allowed) {
   const Result<bool> is_shipped = has_run(last_name);
   PROOFLEDGER_RETURN_IF_ERROR(is_shipped);
   if (!*is_shipped) {
@@ -125,11 +129,18 @@ Status BlockShipper::ship_run(const HeaderName& last_name) {
       const auto header = chain_.header_store.read_header(first_height + index).map_error(make_blocked_error);
       PROOFLEDGER_RETURN_IF_ERROR(header);
       const BlockKey key{header->height, header->ordering_id};
-      return store_.has_object(keys_.get_block_key(key)).and_then([&](bool has_block) {
+      Status status = store_.has_object(keys_.get_block_key(key)).and_then([&](bool has_block) {
         return has_block ? Status() : upload_block(key);
       });
+      const auto has_height = [&](const HeightRange& range) {
+        return range.begin <= key.height && key.height < range.end;
+      };
+      if (status || status.error().code != "shipping_blocked" || std::ranges::none_of(lost_ranges, has_height))
+        return status;
+      return write_object(keys_.get_gap_key(key), seal_object({}));
     };
     PROOFLEDGER_RETURN_IF_ERROR(run_fallible_tasks(pool_, last_name.height - shipped_name_->height, ship_block));
+    if (!is_head_allowed) PROOFLEDGER_RETURN_IF_ERROR(write_object(keys_.get_split_key(last_name), seal_object({})));
     PROOFLEDGER_RETURN_IF_ERROR(upload_run(first_height, last_name));
   }
   shipped_name_ = last_name;

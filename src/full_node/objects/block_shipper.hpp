@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "availability/messages.hpp"
 #include "base/parallel.hpp"
 #include "chain/epoch_source.hpp"
 #include "chain/generation.hpp"
@@ -25,15 +26,18 @@ struct LocalChain {
 Status run_fallible_tasks(WorkerPool& pool, size_t task_count, const std::function<Status(size_t)>& run_task);
 
 /// Copies the final chain to one store, in order of height. It keeps no progress on disk: a header run in the store
-/// shows that everything before it was shipped. So any number of holders can ship to one store. Blocking.
+/// shows that everything before it was shipped, or marked as a gap. So any number of holders can ship to one store.
+/// Blocking.
 class BlockShipper {
  public:
   /// `head_name` must differ for each shipper that has ever written to `store`.
   BlockShipper(const LocalChain& chain, ObjectStore& store, const std::string& head_name);
 
   /// Ships the next blocks up to `final_height`, whose state has `generations`. Returns the height up to which the
-  /// store has the chain. Fails with "shipping_blocked" if this holder lacks what is next. One call at a time.
-  Result<Height> ship_next_blocks(Height final_height, std::span<const Generation> generations);
+  /// store has the chain. Fails with "shipping_blocked" if this holder lacks what is next, unless that is a block in
+  /// `lost_ranges`, which no holder has. One call at a time.
+  Result<Height> ship_next_blocks(Height final_height, std::span<const Generation> generations,
+                                  std::span<const HeightRange> lost_ranges = {});
 
   // The rest is thread-safe. Each verify function reads a shipped object back. It replaces one that is missing or
   // damaged, from this holder or another store, and reads it again. Without a copy, it fails with "shipping_blocked".
@@ -62,7 +66,7 @@ class BlockShipper {
   bool splits_recovery(Height height, Height final_height, std::span<const Generation> generations);
   Result<HeaderRun> read_local_run(Height first_height, Height last_height) const;
   /// Ships the blocks after shipped_name_ up to `last_name`, and then their run.
-  Status ship_run(const HeaderName& last_name);
+  Status ship_run(const HeaderName& last_name, std::span<const HeightRange> lost_ranges, bool is_head_allowed);
   Status upload_block(const BlockKey& key);
   /// Uploads the run that ends at `last_name`. It starts at `first_height` unless it ends a segment.
   Status upload_run(Height first_height, const HeaderName& last_name);

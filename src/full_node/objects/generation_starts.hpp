@@ -12,8 +12,10 @@ namespace proofledger {
 
 using BlockReader = std::function<Result<OrderedBlockPtr>(const BlockKey&)>;
 
-/// Returns the generation that the block of `header` starts, if it retires wallets. It calls `read_block` only if the
-/// header can be that of a start.
+/// Returns the generation that the block of `header` starts. It calls `read_block` only if the header can be that of a
+/// start.
+Result<std::optional<Generation>> read_generation_start(const BlockHeader& header, const BlockReader& read_block);
+/// The same, if that generation retires wallets.
 Result<std::optional<Generation>> read_retiring_start(const BlockHeader& header, const BlockReader& read_block);
 
 }  // namespace proofledger

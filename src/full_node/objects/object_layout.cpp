@@ -45,7 +45,11 @@ std::string ObjectKeys::get_block_key(const BlockKey& key) const {
 }
 
 std::string ObjectKeys::get_run_key(const HeaderName& name) const {
-  return root_ + "headers/" + format_segment_path(name.height) + format_header_name(name);
+  return get_run_prefix(name.height) + format_header_name(name);
+}
+
+std::string ObjectKeys::get_run_prefix(Height height) const {
+  return root_ + "headers/" + format_segment_path(height);
 }
 
 std::string ObjectKeys::get_part_key(const Hash& part_hash) const {

@@ -37,8 +37,8 @@ struct CertifiedHeader {
   std::optional<QuorumCertificate> certificate;
 };
 
-/// Consecutive final headers, under the name of the last. It is written after their blocks and after the run that ends
-/// with the parent of the first. A run that ends a segment has the whole segment.
+/// Consecutive final headers, under the name of the last. It is written after their blocks or gaps, and after the run
+/// that ends with the parent of the first. A run that ends a segment has the whole segment.
 struct HeaderRun {
   std::vector<CertifiedHeader> entries;
   /// Those that end an epoch at one of these headers, in order.
@@ -73,6 +73,15 @@ class ObjectKeys {
 
   std::string get_block_key(const BlockKey& key) const;
   std::string get_run_key(const HeaderName& name) const;
+  /// Covers the runs that end in the segment of `height`.
+  std::string get_run_prefix(Height height) const;
+  /// This object marks a run that is between a recovery's lock and its start, and so must not become a head.
+  std::string get_split_key(const HeaderName& name) const { return root_ + "splits/" + format_header_name(name); }
+  std::string get_gap_prefix() const { return root_ + "gaps/"; }
+  /// This object marks a block that every holder had lost when its run was written.
+  std::string get_gap_key(const BlockKey& key) const {
+    return get_gap_prefix() + format_header_name({key.height, key.ordering_id});
+  }
   std::string get_head_prefix() const { return root_ + "heads/"; }
   std::string get_token_prefix() const { return root_ + "tokens/"; }
   std::string get_snapshot_prefix() const { return root_ + "snapshots/lists/"; }

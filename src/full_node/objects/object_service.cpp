@@ -15,6 +15,8 @@ constexpr Duration warning_interval = 10s;
 constexpr Duration offloading_scrub_interval = 8s;
 /// A shorter outage of a store makes no holder fetch its offloaded blocks back.
 constexpr Duration store_loss_timeout = 30min;
+/// After more, a store is not current until an upload ends, which can take minutes.
+constexpr uint64_t snapshot_failure_count_max = 2;
 
 std::string draw_object_name(RandomSource& random) {
   std::array<uint8_t, 16> bytes{};
@@ -77,7 +79,8 @@ void ObjectService::ship_blocks(Destination& destination) {
       destination.queue,
       [&destination, state] {
         const Status token_status = destination.token_shipper.ship_registry();
-        Result<Height> height = destination.block_shipper.ship_next_blocks(state.height, state.generations);
+        Result<Height> height =
+            destination.block_shipper.ship_next_blocks(state.height, state.generations, state.lost_ranges);
         if (height && !token_status) height = tl::unexpected(token_status.error());
         return height;
       },
@@ -90,7 +93,8 @@ void ObjectService::ship_blocks(Destination& destination) {
         if (height) {
           destination.shipped_height = *height;
           const bool is_current = *height >= state.height;
-          if (is_current && !destination.is_damaged && !destination.is_snapshot_unreadable)
+          if (is_current && !destination.is_damaged && !destination.is_snapshot_unreadable &&
+              destination.snapshot_failure_count <= snapshot_failure_count_max)
             destination.current_time = start_time;
           delay = is_current ? std::max<Duration>(0s, start_time + step_interval - scheduler_.get_time()) : 0s;
         }
@@ -113,11 +117,14 @@ void ObjectService::ship_snapshot(Destination& destination) {
       [this, &destination, continue_after](const Result<std::optional<Height>>& shipped_height) {
         if (!shipped_height) {
           record_failure("shipping a snapshot", shipped_height.error());
+          ++destination.snapshot_failure_count;
           return continue_after(step_interval);
         }
         destination.snapshot_height = shipped_height->value_or(destination.snapshot_height);
-        if (*shipped_height)
+        if (*shipped_height) {
           destination.next_snapshot_time = scheduler_.get_time() + dependencies_.settings.snapshot_interval;
+          destination.snapshot_failure_count = 0;
+        }
         continue_after(0s);
       });
 }

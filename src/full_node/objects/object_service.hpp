@@ -23,6 +23,8 @@ class ObjectService {
     std::vector<Generation> generations;
     /// Of the newest own final snapshot, or 0.
     Height snapshot_height = 0;
+    /// The blocks that every holder has reported to lack.
+    std::vector<HeightRange> lost_ranges;
   };
 
   struct Dependencies {
@@ -73,6 +75,8 @@ class ObjectService {
     bool is_damaged = false;
     /// The store has not delivered the last checked objects of the shipped snapshot. It still counts for blocks.
     bool is_snapshot_unreadable = false;
+    /// Of the uploads since the store last had the newest snapshot.
+    uint64_t snapshot_failure_count = 0;
     StoreScrubber::Report scrub_report;
     /// Those in which a reader has found damage, in some store.
     std::set<Height> suspect_heights;

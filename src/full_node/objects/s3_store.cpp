@@ -146,6 +146,10 @@ class S3Store final : public ObjectStore {
 
   Result<Bytes> read_object(const std::string& key, std::optional<ByteRange> range) override {
     Response response = send_request({Method::get, get_target(key), {}, range});
+    const auto has_server_error = [&] { return response.result == CURLE_OK && response.status >= 500; };
+    const bool is_store_working = options_.detects_lasting_errors && has_server_error() && list_objects(key);
+    // An outage may have ended before the listing.
+    if (is_store_working) response = send_request({Method::get, get_target(key), {}, range});
     // HTTP lets a server ignore the range, and send the whole object.
     if (range && response.has_status(200)) {
       const ByteSpan rest = ByteSpan(response.body).subspan(std::min<uint64_t>(range->offset, response.body.size()));
@@ -160,7 +164,8 @@ class S3Store final : public ObjectStore {
       return make_error("not_found", "store {} lacks {}", config_.name, key);
     tl::unexpected<Error> failure = make_failure("read", key, response);
     // S3 answers so for an archived object too.
-    if (response.has_status(403)) return make_error("object_refused", "{}", failure.value().message);
+    if (response.has_status(403) || (is_store_working && has_server_error() && list_objects(key)))
+      return make_error("object_refused", "{}", failure.value().message);
     return failure;
   }
 

@@ -12,6 +12,8 @@ struct S3Options {
   unsigned attempt_count = 1;
   /// Also repeats a request that has stalled, with a longer timeout. A caller with other work or stores does not wait.
   bool retries_timeouts = false;
+  /// A read that gets only server errors, while the store answers other requests, fails with "object_refused".
+  bool detects_lasting_errors = false;
   /// A stop makes the running and all later requests fail.
   std::stop_token stop_token;
 };

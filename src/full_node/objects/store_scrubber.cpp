@@ -46,8 +46,10 @@ Result<StoreScrubber::Report> StoreScrubber::run_step(Height final_height, uint6
   }
   PROOFLEDGER_RETURN_IF_ERROR(check_blocks(suspect_keys));
   const bool starts_pass = pending_blocks_.empty() && next_run_.height == 0;
-  if (starts_pass || step_count_ % head_check_step_count == 0 || !report_.conflicting_head_keys.empty())
+  if (starts_pass || step_count_ % head_check_step_count == 0 || !report_.conflicting_head_keys.empty()) {
     PROOFLEDGER_RETURN_IF_ERROR(check_heads(final_height, generation));
+    PROOFLEDGER_RETURN_IF_ERROR(check_gaps());
+  }
   PROOFLEDGER_RETURN_IF_ERROR(check_recent_runs(head_name));
   PROOFLEDGER_RETURN_IF_ERROR(continue_pass(head_name));
   ++step_count_;
@@ -99,6 +101,22 @@ Result<bool> StoreScrubber::check_other_head(const std::string& key, const Chain
   if (!has_own_headers) return true;
   if (is_object_damage(relation.error())) return false;
   return tl::unexpected(relation.error());
+}
+
+Status StoreScrubber::check_gaps() {
+  const auto names = store_->list_objects(keys_.get_gap_prefix());
+  PROOFLEDGER_RETURN_IF_ERROR(names);
+  for (const std::string& text : *names) {
+    if (unrepaired_blocks_.size() == unrepaired_count_max) break;
+    const HeaderName name = parse_header_name(text).value_or(HeaderName());
+    const BlockKey key{name.height, name.header_hash};
+    if (key.height == 0 || filled_gaps_.contains(key) || unrepaired_blocks_.contains(key)) continue;
+    const auto header = chain_.header_store.read_header(key.height);
+    if (!header || header->ordering_id != key.ordering_id) continue;
+    PROOFLEDGER_RETURN_IF_ERROR(check_blocks({&key, 1}));
+    if (!unrepaired_blocks_.contains(key)) filled_gaps_.insert(key);
+  }
+  return {};
 }
 
 Status StoreScrubber::retry_repairs() {

@@ -33,6 +33,8 @@ class StoreScrubber {
   Status check_heads(Height final_height, uint64_t generation);
   /// Returns false if the head at `key` would make `download` fail.
   Result<bool> check_other_head(const std::string& key, const ChainHead& own_head);
+  /// Checks each block of the own chain that a shipper has skipped, until it is intact or among the unrepaired ones.
+  Status check_gaps();
   Status retry_repairs();
   /// Until their segment ends, runs are short, and `download` needs each. A pass over a long chain would be too late.
   Status check_recent_runs(const HeaderName& head_name);
@@ -55,6 +57,7 @@ class StoreScrubber {
   HeaderName next_run_;
   bool is_full_pass_ = false;
   HeaderName next_recent_run_;
+  std::set<BlockKey> filled_gaps_;
   std::set<BlockKey> unrepaired_blocks_;
   std::set<HeaderName> unrepaired_runs_;
 };

@@ -58,8 +58,12 @@ StorageService::StorageService(Dependencies dependencies)
   const auto get_final_state = [this]() -> ObjectService::FinalState {
     const Pipeline& pipeline = replica_.get_pipeline();
     if (!pipeline.has_state() || pipeline.is_replacing_state()) return {};
+    std::vector<HeightRange> lost_ranges;
+    for (const HeightInterval& interval : recovery_.get_lost_heights())
+      lost_ranges.push_back({interval.lower(), interval.upper()});
     return {std::min(pipeline.get_finalized_height(), dependencies_.find_pending_lock_height().value_or(UINT64_MAX)),
-            pipeline.get_executor().get_finalized_registry().generations, recovery_.get_served_height()};
+            pipeline.get_executor().get_finalized_registry().generations, recovery_.get_served_height(),
+            std::move(lost_ranges)};
   };
   objects_ = std::make_unique<ObjectService>(ObjectService::Dependencies{
       .runtime = context_.runtime,

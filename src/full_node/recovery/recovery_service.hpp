@@ -63,6 +63,7 @@ class RecoveryService {
   void mark_missing(Height first_height, Height last_height);
   /// Returns true if this holder knows that it lacks a block up to `height` which it must store.
   bool lacks_blocks_through(Height height) const;
+  const HeightSet& get_lost_heights() const { return restorer_.get_lost_heights(); }
   const RecoveryContext& get_context() const { return context_; }
   const HolderMonitor& get_holder_monitor() const { return holder_monitor_; }
   void add_status(NodeStatus& status) const;

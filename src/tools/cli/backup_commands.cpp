@@ -137,7 +137,8 @@ Result<CommandOutput> run_download(DownloadCommandOptions options) {
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   // The delays between them add up to 13 s.
   constexpr unsigned attempt_count = 8;
-  const auto stores = open_s3_stores(options.stores_file, {.attempt_count = attempt_count, .retries_timeouts = true});
+  const auto stores = open_s3_stores(
+      options.stores_file, {.attempt_count = attempt_count, .retries_timeouts = true, .detects_lasting_errors = true});
   PROOFLEDGER_RETURN_IF_ERROR(stores);
   return download_backup(*stores, *chain, options.download).map([](const DownloadReport& report) {
     CommandOutput output = summarize_backup(report.backup);
