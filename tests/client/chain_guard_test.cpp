@@ -34,7 +34,8 @@ class ChainGuardTest : public testing::Test {
   }
 
   /// The producers in `indexes` have pruned the headers up to `height`. They report `state` if it is set.
-  void prune_headers(const std::vector<uint32_t>& indexes, Height height, std::optional<RegistryAnswer> state = {}) {
+  void prune_headers(const std::vector<uint32_t>& indexes, Height height,
+                     const std::optional<RegistryAnswer>& state = {}) {
     for (const uint32_t index : indexes) {
       client.behaviors.at(index).find_answer = [=](const Query& query) -> std::optional<Answer> {
         if (state && std::holds_alternative<RegistryQuery>(query)) return *state;

@@ -265,7 +265,9 @@ TEST_F(PayoutFileTest, IgnoredTextAcknowledgesOnlyItsOwnLine) {
     profile.ignored_texts = {text};
     EXPECT_EQ(read_rows(fmt::format("{0}\n{1}{0},,5", text, table), 1, 500), "a>2:500");
     for (const char* suffix : {" (000)", ",EUR", ",1000", "\nEUR"})
-      EXPECT_THAT(read_rows(text + suffix + "\n" + table, 1, 500), StartsWith("error currency_mismatch")) << suffix;
+      EXPECT_THAT(read_rows(fmt::format("{}{}\n{}", text, suffix, table), 1, 500),
+                  StartsWith("error currency_mismatch"))
+          << suffix;
   }
   profile = load_payout_profile(write_file("plain-ids = true\nignore-text = ['netto']", "profile.toml"),
                                 {.column_assignments = {"amount=Netto"}, .ignored_texts = {"Acme  Inc."}})
