@@ -56,9 +56,10 @@ run_replica_history_check() {
 }
 
 # Running replicas preserve the blocks that the backups lack, so only this run loses blocks that a replica has.
+# A second restore follows, with a rehearsal and a late recovery.
 run_absent_replica_history_check() {
   scripts/check-history.sh --seed 1 --seconds 10 --rate 15 --bench-rate 200 --validators 4 --replicas 1 --wallets 100 \
-    --timeout-seconds 300 --faults restore-without-replicas:all-nodes
+    --timeout-seconds 300 --faults restore-without-replicas:all-nodes,restore-after-rehearsal:all-nodes
 }
 
 run_sharded_history_check() {

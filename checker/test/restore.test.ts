@@ -2,9 +2,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { formatReport } from "../src/checker/checker.js";
-import type { Generation } from "../src/format/api.js";
+import type { Generation, RegistryDelta, Transaction } from "../src/format/api.js";
 import { hashHeader } from "../src/format/chain.js";
-import { createInitialRegistry } from "../src/format/registry.js";
+import { computeRegistryMessage, createInitialRegistry, PAYMENT_SUSPENSION } from "../src/format/registry.js";
+import { approveTransaction, signMessage, signTransaction } from "../src/format/transaction.js";
 import { createRange } from "../src/support/collections.js";
 import {
   type Corruption,
@@ -15,12 +16,13 @@ import {
   testPermittedChanges,
 } from "./corruptions.js";
 import { createUsdTransfer, signFormat2 } from "./key-history.js";
-import { chain, type Execution } from "./test-chain.js";
+import { chain, type Execution, GOVERNANCE_KEYS } from "./test-chain.js";
 import {
   createAccount,
   createOpening,
   createTransfer,
   createUnknownResponse,
+  getKey,
   sign,
   TestHistory,
 } from "./test-history.js";
@@ -39,6 +41,7 @@ interface RestoreOptions {
   /** Those of the third block. By default the lost opening executes again, and gets the id 5. */
   lastExecutions?: Execution[];
   accountCount?: number;
+  suspendsPayments?: boolean;
 }
 
 class RestoreHistory extends TestHistory {
@@ -71,7 +74,13 @@ class RestoreHistory extends TestHistory {
       keeps_certificates: false,
     };
     const generations = options.generation === null ? [] : [{ ...lock, ...options.generation }];
-    const registry = { ...createInitialRegistry(chain.genesis), sequence: String(generations.length), generations };
+    const roles = options.suspendsPayments ? [PAYMENT_SUSPENSION] : [];
+    const registry = {
+      ...createInitialRegistry(chain.genesis),
+      roles,
+      sequence: String(generations.length),
+      generations,
+    };
     const allAccounts = createRange(accountCount).map((id) => accounts[id] ?? createAccount(id, 0, 0));
     this.appendBlock({ timestampMs: 5000, executions: firstExecutions, accounts });
     this.appendBlock({ timestampMs: 6000, executions: [], accounts: allAccounts, registry });
@@ -79,6 +88,7 @@ class RestoreHistory extends TestHistory {
     for (const { number } of generations)
       this.addExchange("producer-0", 8000, { type: "generation_block", height: 5 }, 200, {
         started_generation: number,
+        suspends_payments: options.suspendsPayments,
       });
     this.addExchange("producer-0", 8000, { type: "registry" }, 200, this.getBlock(6).createRegistryProof());
     this.addExchange(
@@ -139,6 +149,57 @@ function retireLostAddress(laterExecutions: Execution[]): Corruption {
       if (event.kind === "signing" && event.transaction === keptOpening.transaction) event.time_ms = 3900;
   });
 }
+
+function createRegistryChange(fields: Partial<RegistryDelta>, generation: string) {
+  const delta = { epoch: "0", sequence: "1", currencies: [], grants: [], revocations: [], ...fields };
+  const message = computeRegistryMessage(chain.chainId, delta, generation);
+  const signatures = GOVERNANCE_KEYS.map((key, key_index) => ({ key_index, signature: signMessage(key, message) }));
+  return { kind: "change_registry" as const, delta, signatures };
+}
+
+/** It has format 1, and names the sequence that the generation leaves. */
+const lostChange = sign(
+  0,
+  20,
+  createRegistryChange({ grants: [{ role: "compliance_authority", account_id: 1 }] }, "0"),
+);
+const resumption = signFormat2(0, createRegistryChange({ revocations: [PAYMENT_SUSPENSION] }, "9"), {
+  nonce: "21",
+  generation: "9",
+});
+
+/** The generation starts in a block of 6,000 ms. */
+function refuseLostChange(timeMs: number): Corruption {
+  return restore({}, (history) => {
+    history.addSubmission("producer-0", timeMs, lostChange, 422, { code: "not_authorized" });
+  });
+}
+
+/** Signs the removal of the registrar's recovery account, with the approvals of `approverCount` governance keys. */
+function signApprovedChange(approverCount: number): Transaction {
+  const fields = {
+    format: 2 as const,
+    generation: "9",
+    expiry_height: "100",
+    expiry_time_ms: "0",
+    sender: 0,
+    nonce: "22",
+  };
+  const operation = { kind: "set_recovery" as const };
+  const approvers = GOVERNANCE_KEYS.slice(0, approverCount);
+  return signTransaction(chain, getKey(0), approveTransaction(chain, { ...fields, operation }, approvers));
+}
+
+function executeAfterStart(suspendsPayments: boolean, ...transactions: Transaction[]): Corruption {
+  const executions = transactions.map((transaction): Execution => ({ transaction, outcome: "applied" }));
+  return restore({ suspendsPayments, lastExecutions: [{ ...lostOpening, openedAccount: 5 }, ...executions] });
+}
+
+test("a transaction after the resumption needs no approval", async () => {
+  const report = await runChecker(executeAfterStart(true, resumption, signApprovedChange(0))());
+  assert.deepEqual(report.verdicts.validity.violations, []);
+  assert.deepEqual(report.verdicts.replay.violations, []);
+});
 
 test("a correct history with a lossy restore passes and exercises its checks", async () => {
   const report = await runChecker(new RestoreHistory());
@@ -236,7 +297,37 @@ testCorruptions({
       restore({ generation: { suspends_openings: true } }),
     ],
   ],
+  "refusal-reasons": [
+    ["a valid change that is refused before the generation", /refused with not_authorized/, refuseLostChange(5500)],
+  ],
+  resolution: [
+    ["a lost change whose only refusal precedes the generation", /neither a receipt/, refuseLostChange(5500)],
+    [
+      "a lost change without a refusal",
+      /neither a receipt/,
+      restore({}, (history) => {
+        history.addSubmission("producer-0", 8000, lostChange, 503, { code: "not_ready" });
+      }),
+    ],
+  ],
+  roles: [
+    [
+      "a suspension that the registry lacks",
+      /expected sequence 1 with the roles .compliance_authority 4294967295/,
+      restore({}, (history) => {
+        for (const { body } of history.listExchanges("generation_block"))
+          Object.assign(body as object, { suspends_payments: true });
+      }),
+    ],
+  ],
   validity: [
+    ["a change of format 1 after a generation", /skip as not_authorized/, executeAfterStart(false, lostChange)],
+    ["too few approvals in a suspension", /skip as payments_suspended/, executeAfterStart(true, signApprovedChange(1))],
+    [
+      "a transaction before the resumption in its block",
+      /skip as payments_suspended/,
+      executeAfterStart(true, signApprovedChange(0), resumption),
+    ],
     [
       "a transaction of the earlier generation",
       /skip as wrong_generation/,
@@ -261,6 +352,8 @@ testCorruptions({
 });
 
 testPermittedChanges([
+  ["a lost change of format 1 that is refused after the generation", refuseLostChange(8000)],
+  ["an approved transaction in a suspension", executeAfterStart(true, signApprovedChange(2))],
   ["a new owner of a lost address that is retired", retireLostAddress([])],
   ["a paid file that finished before the backups", addPayoutRecheck(3000, 4049, true)],
   ["an unpaid row of a file that finished during the backups", addPayoutRecheck(3000, 4050, false)],

@@ -64,6 +64,7 @@ export const chain = createChain({
     custody_policy: { signer_count_min: 3, failure_domain_count_min: 3, archive_count_min: 0 },
     governance_keys: GOVERNANCE_KEYS.map((key) => key.publicKey),
     governance_threshold: 2,
+    release: "0.4",
   },
   currencies: [{ code: "USD", decimal_count: 2, supply: "1000" }],
   account_count: 1,

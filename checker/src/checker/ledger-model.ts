@@ -6,7 +6,7 @@ import { isOpening } from "../format/controls.js";
 import { IdTrie } from "../format/id-trie.js";
 import type { NonceInterval } from "../format/nonce-tree.js";
 import { listUsedAttempts } from "../format/payment-id.js";
-import { compareAssignments, includesAssignment, isRetired } from "../format/registry.js";
+import { compareAssignments, includesAssignment, isRetired, PAYMENT_SUSPENSION } from "../format/registry.js";
 import { deriveResolutionId, findReservation, hashReservation, type OpenReservation } from "../format/reservation.js";
 import { RESOLUTION_KINDS, sumReservedAmounts } from "../format/reservation.js";
 import { listStatementAccounts } from "../format/statement.js";
@@ -150,8 +150,9 @@ export class LedgerModel {
   }
 
   /** `generation` is undefined if no proof of the registry lists it. */
-  startGeneration(generation: Generation | undefined): void {
+  startGeneration(generation: Generation | undefined, suspendsPayments: boolean): void {
     this.advanceSequence();
+    if (suspendsPayments && !this.hasRole(PAYMENT_SUSPENSION)) this.registry.roles.push(PAYMENT_SUSPENSION);
     if (generation) this.generations.push(generation);
   }
 
@@ -226,7 +227,10 @@ export class LedgerModel {
   private changeRegistry({ currencies, grants, revocations }: RegistryDelta): Outcome {
     const { registry, wallets } = this;
     this.advanceSequence();
-    const assignments = [...grants, ...revocations];
+    const assignments = [
+      ...grants,
+      ...revocations.filter((each) => compareAssignments(each, PAYMENT_SUSPENSION) !== 0),
+    ];
     if (!assignments.every(({ account_id }) => wallets.has(account_id))) return "unknown_account";
     if (grants.some(({ account_id }) => isRetired(this.generations, account_id))) return "unknown_account";
     registry.currencies.push(...currencies.map((currency) => ({ ...currency, supply: "0" })));
@@ -266,7 +270,7 @@ export class LedgerModel {
     if (!payer || !entry) return RESOLVED_OUTCOMES[usedIndex] ?? "unknown_reservation";
     const isExpired = timestampMs > entry.expiryTimeMs;
     if (kind === "expire_reservation" && !isExpired) return "not_resolver";
-    if (kind === "capture_reservation" && isExpired) return "reservation_expired";
+    if (kind === "capture_reservation" && isExpired && !this.hasRole(PAYMENT_SUSPENSION)) return "reservation_expired";
     const releasedAmount = entry.amount - BigInt(operation.kind === "capture_reservation" ? operation.amount : 0);
     const isByHotKey =
       kind !== "expire_reservation" &&

@@ -88,7 +88,10 @@ export function* replayLedger(
   const marginMs = computeRecoveryMarginMs(observations.chain.genesis);
   for (const step of steps) {
     if ("number" in step) {
-      model.startGeneration(observations.listGenerations().find(({ number }) => number === step.number));
+      model.startGeneration(
+        observations.listGenerations().find(({ number }) => number === step.number),
+        step.suspendsPayments,
+      );
       continue;
     }
     yield { step, model };

@@ -110,7 +110,7 @@ export class Observations {
   readonly outcomesByUseKey = new Map<string, ObservedOutcome>();
   readonly keyAnswers: KeyAnswer[] = [];
   /** The blocks that start a generation, in the order of their reading. */
-  readonly generationStarts: { number: string; height: number }[] = [];
+  readonly generationStarts: { number: string; height: number; suspendsPayments: boolean }[] = [];
   /** Of the blocks of rules version 4 whose data the sweep has read. */
   readonly pausedMsByHeight = new Map<number, number>();
   readonly accounts: ObservedAccount[] = [];
@@ -241,8 +241,8 @@ export class Observations {
     if (status !== 200) return false;
     if (request.type === "payment") return this.addPaymentLookup(exchange, request);
     if (request.type === "generation_block") {
-      const { started_generation: number } = body as BlockSummary;
-      if (number !== undefined) this.generationStarts.push({ number, height: request.height });
+      const { started_generation: number, suspends_payments: suspendsPayments = false } = body as BlockSummary;
+      if (number !== undefined) this.generationStarts.push({ number, height: request.height, suspendsPayments });
     }
     if (request.type === "block_data") {
       const { paused_ms } = body as BlockSummary;

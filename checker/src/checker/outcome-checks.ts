@@ -2,7 +2,6 @@
 import type { Hex, Transaction, TransactionResponse } from "../format/api.js";
 import { isNonceUnused } from "../format/chain.js";
 import { isOpening } from "../format/controls.js";
-import { selectGovernanceGeneration } from "../format/membership.js";
 import { findUsedAttempt } from "../format/payment-id.js";
 import { deriveResolutionId, findReservation, hashReservation, RESOLUTION_KINDS } from "../format/reservation.js";
 import { AMOUNT_MAX, listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
@@ -13,7 +12,7 @@ import { findChangeDefect, isSuperseded } from "./membership-checks.js";
 import { describeOutcome, type Observations, type ObservedOutcome, type SignedTransaction } from "./observations.js";
 import { assessRegistryChanges } from "./registry-rules.js";
 import { END_OF_CHAIN, hasValidIdentifiers, listAuthorityChanges, SkipRules } from "./skip-rules.js";
-import { createHeightFloor, createReleaseFloor } from "./timeline.js";
+import { createHeightFloor, createOrderingTimeBound, createReleaseFloor } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
 /** Returns the outcomes that opened the recorders' wallets, by account id. */
@@ -107,13 +106,16 @@ function createValidator(
   };
 }
 
-/** Returns true for a governance change of format 1 in an epoch whose governance must sign a generation by the end. */
-function lacksSignedGeneration(observations: Observations, { transaction }: SignedTransaction): boolean {
-  const { operation, format } = transaction;
-  const change = operation.kind === "change_membership" ? operation.change : operation;
-  const membership = "delta" in change ? observations.epochs.all[Number(change.delta.epoch)]?.membership : undefined;
-  const generation = observations.listGenerations().at(-1)?.number;
-  return format !== 2 && membership !== undefined && selectGovernanceGeneration(membership, generation) !== "0";
+/** Returns a function that tells whether a generation, which may have started by the refusal, justifies `not_authorized`. */
+function createGenerationRefusalTest(observations: Observations, rules: SkipRules) {
+  const getOrderingTimeMin = createOrderingTimeBound(observations);
+  return (exchange: Exchange, { transaction }: SignedTransaction, code: string | undefined): boolean =>
+    code === "not_authorized" &&
+    [0, ...observations.generationStarts.map(({ height }) => height)].some(
+      (height) =>
+        rules.lacksSignedGeneration(transaction, height) &&
+        getOrderingTimeMin(height) <= exchange.end_ms + observations.clockSkewMs,
+    );
 }
 
 export function listSubmissions(observations: Observations) {
@@ -187,6 +189,7 @@ export function checkRefusalReasons(observations: Observations, verdict: Verdict
   const registryChanges = assessRegistryChanges(observations);
   const finalHeight = observations.getFinalHeight();
   const rules = new SkipRules(observations);
+  const isRefusedForGeneration = createGenerationRefusalTest(observations, rules);
   const getReleaseFloor = createReleaseFloor(observations);
   const keyPeriods = listKeyPeriods(observations);
   for (const { exchange, signed, response } of listSubmissions(observations)) {
@@ -205,7 +208,7 @@ export function checkRefusalReasons(observations: Observations, verdict: Verdict
         operation.kind === "change_membership" &&
         isSuperseded(observations, signed, operation.change)) ||
       (response.code === "not_authorized" && registryChanges.get(signed.hash)?.isStale === true) ||
-      (response.code === "not_authorized" && lacksSignedGeneration(observations, signed)) ||
+      isRefusedForGeneration(exchange, signed, response.code) ||
       (response.code === "not_authorized" && isExpiryOfResolved(observations, signed)) ||
       (response.code === "expired" && Number(expiry_height) <= finalHeight) ||
       (response.code === "invalid_fields" && operation.kind === "cancel_nonces");
@@ -228,6 +231,7 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
   const rules = new SkipRules(observations);
   for (const outcome of observations.listDistinctOutcomes()) {
     const skips = rules.listSkips(outcome.transaction, outcome);
+    if (rules.lacksSignedGeneration(outcome.transaction, outcome.height)) skips.push("not_authorized");
     verdict.expect(skips.length === 0, () => `${describeOutcome(outcome)}, expected a skip as ${skips.join(" or ")}`);
   }
   for (const { exchange, signed, response, isLaterAttempt } of listSubmissions(observations)) {
@@ -278,12 +282,13 @@ function selectUnresolvedTransactions(observations: Observations): SignedTransac
   const findDefect = createValidator(observations);
   const proofsByAccount = groupBy(observations.accounts, (proof) => proof.id);
   const rules = new SkipRules(observations);
+  const isRefusedForGeneration = createGenerationRefusalTest(observations, rules);
   // The refusal shows that the transaction had no outcome, and its cause has lasted since.
   const voidTransactions = new Set(
     listSubmissions(observations).flatMap(({ exchange, signed, response }) =>
       exchange.status === 422 &&
       (rules.listSkips(signed.transaction, END_OF_CHAIN).includes(response.code ?? "") ||
-        (response.code === "not_authorized" && lacksSignedGeneration(observations, signed)))
+        isRefusedForGeneration(exchange, signed, response.code))
         ? [signed]
         : [],
     ),

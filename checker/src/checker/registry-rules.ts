@@ -63,7 +63,10 @@ export function assessRegistryChanges(observations: Observations): Map<string, R
   for (const step of steps.sort((a, b) => a.height - b.height)) {
     if ("number" in step) {
       assessCurrentSequence(step.height, "");
-      model.startGeneration(observations.listGenerations().find(({ number }) => number === step.number));
+      model.startGeneration(
+        observations.listGenerations().find(({ number }) => number === step.number),
+        step.suspendsPayments,
+      );
       continue;
     }
     const { transaction, record, height } = step;

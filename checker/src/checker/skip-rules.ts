@@ -1,6 +1,8 @@
-// The skips of docs/internals/ledger.md that depend on attempts, modes, generations, time and signers.
+// The skips of docs/internals/ledger.md that depend on attempts, modes, generations, suspensions, time and signers.
 import { ACCOUNT_MODES, type AccountMode, type Transaction } from "../format/api.js";
 import { isOpening } from "../format/controls.js";
+import { selectGovernanceGeneration } from "../format/membership.js";
+import { includesAssignment, PAYMENT_SUSPENSION } from "../format/registry.js";
 import { createReservedId, findUsedAttempt, isReservedId } from "../format/payment-id.js";
 import { listCosignatures } from "../format/transaction.js";
 import { type ControlledWallet, maySend, replaceSigners } from "./control-rules.js";
@@ -62,7 +64,26 @@ export function listAuthorityChanges(observations: Observations): Map<number, (P
   return new Map([...changes].filter(([id]) => controlledIds.has(id)));
 }
 
+/** With a freeze, they execute during a suspension without governance's approval. */
+const UNRESTRICTED_KINDS: Transaction["operation"]["kind"][] = [
+  "open_account",
+  "open_recoverable_account",
+  "cancel_nonces",
+  "change_membership",
+  "salt_accounts",
+  "change_registry",
+  "abort_attempt",
+  "cancel_id",
+  "begin_import",
+  "import_ids",
+  "enable_ids",
+  "enable_entry_count",
+  "cancel_recovery",
+];
+
 export class SkipRules {
+  /** In ledger order. */
+  private readonly suspensionChanges: (Position & { isSuspended: boolean })[];
   private readonly authorityChanges: ReturnType<typeof listAuthorityChanges>;
   /** For each wallet that a recorder has opened, in ledger order. */
   private readonly modeChanges = new Map<number, (Position & { mode: AccountMode })[]>();
@@ -70,14 +91,27 @@ export class SkipRules {
 
   constructor(private readonly observations: Observations) {
     this.authorityChanges = listAuthorityChanges(observations);
+    this.suspensionChanges = [
+      {
+        height: 0,
+        index: 0,
+        isSuspended: includesAssignment(observations.getInitialRegistry().roles, PAYMENT_SUSPENSION),
+      },
+      ...observations.generationStarts.flatMap(({ height, suspendsPayments }) =>
+        suspendsPayments ? [{ height, index: 0, isSuspended: true }] : [],
+      ),
+    ];
     for (const { transaction, record, height, index } of observations.listDistinctOutcomes()) {
       if (record.outcome !== "applied") continue;
       const { kind } = transaction.operation;
+      if (kind === "change_registry" && includesAssignment(transaction.operation.delta.revocations, PAYMENT_SUSPENSION))
+        this.suspensionChanges.push({ height, index, isSuspended: false });
       if (isOpening(transaction.operation))
         this.modeChanges.set(record.opened_account, [{ height, index, mode: transaction.format ? "ids" : "legacy" }]);
       if (kind === "begin_import" || kind === "enable_ids")
         this.modeChanges.get(record.sender)?.push({ height, index, mode: kind === "enable_ids" ? "ids" : "importing" });
     }
+    this.suspensionChanges.sort(comparePositions);
     for (const { timestamp_ms } of observations.headersByHeight.values())
       this.highestTimestampMs = Math.max(this.highestTimestampMs, Number(timestamp_ms));
   }
@@ -127,7 +161,28 @@ export class SkipRules {
       wallet && !maySend(transaction, wallet) && "wrong_key",
       this.findModeRefusal(transaction, position),
       isImportInvalid && "invalid_fields",
+      this.awaitsResumption(transaction, position) && "payments_suspended",
     ].filter((code) => typeof code === "string");
+  }
+
+  /** Returns whether `transaction` is a governance change of format 1, and governance must sign a generation at `height`. */
+  lacksSignedGeneration({ operation, format }: Transaction, height: number): boolean {
+    const change = operation.kind === "change_membership" ? operation.change : operation;
+    const membership =
+      "delta" in change ? this.observations.epochs.all[Number(change.delta.epoch)]?.membership : undefined;
+    const generation = this.observations.getGeneration(height);
+    return format !== 2 && membership !== undefined && selectGovernanceGeneration(membership, generation) !== "0";
+  }
+
+  private awaitsResumption({ sender, operation, approvals = [] }: Transaction, position: Position): boolean {
+    if (!this.suspensionChanges.findLast((change) => comparePositions(change, position) < 0)?.isSuspended) return false;
+    if (UNRESTRICTED_KINDS.includes(operation.kind) || (operation.kind === "set_frozen" && operation.is_frozen))
+      return false;
+    const { governance_keys, governance_threshold } = this.observations.epochs.findByHeight(position.height).membership;
+    const approverKeys = governance_keys.filter((key) =>
+      approvals.some(({ account_id, public_key }) => account_id === sender && public_key === key),
+    );
+    return approverKeys.length < governance_threshold;
   }
 
   private findEarlierOutcome(sender: number, payment: Transaction["payment"], position: Position) {

@@ -1,12 +1,14 @@
-import { writeFileSync } from "node:fs";
+import { rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { WriteEvent } from "../history.js";
 import type { Governor } from "../recorder/governor.js";
 import { getTimeMs, sleep } from "../support/time.js";
-import type { LocalCluster } from "./local-cluster.js";
+import { createToolAssertion, type LocalCluster } from "./local-cluster.js";
 import { type MembershipAction, planMembershipFault } from "./membership-faults.js";
 
 const REVOCATION_MS = 1500;
+/** A draft with the warning `witnesses_missing` surveys for the whole time. */
+const SURVEY_SECONDS = 3;
 const HOLDER_HALT_WARNINGS = ["custody_lost", "release_lost"];
 /** The warnings that stopped members of each role can cause. */
 const HALT_WARNINGS_BY_ROLE: Record<string, string[]> = {
@@ -75,16 +77,37 @@ export class ChangeInjector {
 
   /** `hasWitnesses` says whether a third of the stake has kept its voting records. */
   async recoverFromHalt(hasWitnesses: boolean, otherOptions: string[]): Promise<void> {
-    const options = [...(hasWitnesses ? [] : ["--accept=witnesses_missing"]), "--allow-payments", ...otherOptions];
+    const options = [...(hasWitnesses ? [] : ["--accept=witnesses_missing"]), ...otherOptions];
     this.writeEvent(await this.cluster.runTool(["cluster", "recover", ...options, ...this.writeGovernanceKeys()]));
   }
 
+  /** Drafts and signs a recovery without witnesses in `file`, and returns its view floor. */
+  async signRecovery(file: string, warningOptions: string[]): Promise<number> {
+    const options = ["--accept=witnesses_missing", ...warningOptions];
+    const keyOptions = this.writeGovernanceKeys("--key-file");
+    rmSync(file, { force: true });
+    const draftCommand = ["recovery", "draft", file, `--survey-seconds=${SURVEY_SECONDS}`, ...keyOptions.slice(0, 1)];
+    const draft = await this.cluster.runCommand(draftCommand);
+    this.writeEvent(createToolAssertion(draftCommand, draft));
+    for (const keyOption of keyOptions)
+      this.writeEvent(await this.cluster.runTool(["recovery", "sign", file, ...options, keyOption]));
+    return Number(draft.output.view_floor);
+  }
+
+  /** Requires that the holders refuse the signed recovery in `file`. */
+  async applyOutdatedRecovery(file: string): Promise<void> {
+    const command = ["recovery", "apply", file];
+    const { output } = await this.cluster.runCommand(command);
+    const isSuccess = (output.error as { code?: string } | undefined)?.code === "recovery_outdated";
+    this.writeEvent(createToolAssertion(command, { isSuccess, output }));
+  }
+
   /** Writes the current keys to files, and returns the options that name them. */
-  private writeGovernanceKeys(): string[] {
+  private writeGovernanceKeys(optionName = "--governance-key-file"): string[] {
     return this.governor.listCurrentKeys().map(({ publicKey, seed }) => {
       const file = join(this.cluster.directory, `governance-${publicKey}.key`);
       writeFileSync(file, Buffer.from(seed).toString("hex"), { mode: 0o600 });
-      return `--governance-key-file=${file}`;
+      return `${optionName}=${file}`;
     });
   }
 

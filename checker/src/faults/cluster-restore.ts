@@ -14,6 +14,7 @@ import { waitForShipping } from "./store-faults.js";
 export const RESTORE_MISBEHAVIORS = {
   "restore-cluster": undefined,
   "restore-cluster-twice": undefined,
+  "restore-after-rehearsal": undefined,
   "restore-without-replicas": undefined,
   "restore-from-stores": undefined,
   "restore-to-height": undefined,
@@ -87,7 +88,8 @@ export class ClusterRestorer {
       const placeholderOption = `--placeholder-count=${factor * PLACEHOLDER_COUNT}`;
       const options = action === DEFAULT_RECOVERY_ACTION ? warningOptions : [placeholderOption, ...warningOptions];
       const cursors = await this.restoreBackups(backupStartMs);
-      const recovery = this.changeInjector.recoverFromHalt(false, options);
+      const floorOptions = action === "restore-after-rehearsal" ? await this.rehearseRecovery(warningOptions) : [];
+      const recovery = this.changeInjector.recoverFromHalt(false, [...options, ...floorOptions]);
       await Promise.race([recovery, sleep(MISBEHAVIOR_DURATION_MAX_MS)]);
       await controller.cluster.signalNodes(this.liars, "SIGKILL");
       controller.writeFault(name, startMs, { faulty_nodes: this.liars });
@@ -97,6 +99,13 @@ export class ClusterRestorer {
       await this.recording.generationReader.readNewGenerations();
       await retryCursors(this.recording.governor.client, cursors, this.random);
       if (action === DEFAULT_RECOVERY_ACTION) await this.resumeOpenings(placeholderOption);
+      controller.writeEvent({
+        kind: "assertion",
+        check: "recovery",
+        is_satisfied: await this.recording.resumePayments(),
+        description: `${name} must suspend payments, and an approved transfer and the resumption must become final`,
+      });
+      if (action === "restore-after-rehearsal") await this.changeInjector.applyOutdatedRecovery(this.getDraftFile());
     }
     controller.restoreEvents.emit("end");
   }
@@ -105,6 +114,23 @@ export class ClusterRestorer {
   private listJustifiedWarnings(): string[] {
     if (this.liars.length > 0) return ["recipient_uncertain", "blocks_conflict"];
     return this.context.action === "restore-to-height" ? ["recipient_uncertain"] : [];
+  }
+
+  /**
+   * Applies a recovery of other holder processes, and then leaves the draft of a late one. Returns the options that give the
+   * real recovery a number between theirs, so that the late one is refused for its kept blocks.
+   */
+  private async rehearseRecovery(warningOptions: string[]): Promise<string[]> {
+    const { controller, selectNodes } = this.context;
+    const viewFloor = await this.changeInjector.signRecovery(this.getDraftFile(), warningOptions);
+    await controller.restartNodes(selectNodes("all-holders"));
+    await this.changeInjector.applyOutdatedRecovery(this.getDraftFile());
+    await this.changeInjector.signRecovery(this.getDraftFile(), warningOptions);
+    return [`--view-floor=${viewFloor + 1}`];
+  }
+
+  private getDraftFile(): string {
+    return join(this.context.controller.cluster.directory, "..", "recovery.json");
   }
 
   private async resumeOpenings(placeholderOption: string): Promise<void> {

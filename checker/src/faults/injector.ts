@@ -90,7 +90,7 @@ export class FaultInjector {
     if (haltingFault) {
       // The holders have kept every block, so no account id is lost.
       const hasWitnesses = haltingFault.target === "validator-third" || haltingFault.target === "two-sites";
-      await this.changeInjector.recoverFromHalt(hasWitnesses, ["--placeholder-count=0"]);
+      await this.changeInjector.recoverFromHalt(hasWitnesses, ["--placeholder-count=0", "--allow-payments"]);
       await this.recording.generationReader.readNewGenerations();
     }
     const problem =

@@ -23,6 +23,7 @@ export interface BlockSummary {
   paused_ms?: Uint64;
   /** The number of the generation that the block starts. */
   started_generation?: Uint64;
+  suspends_payments?: boolean;
 }
 
 /** Without the fields that rules version 4 appends. */
@@ -117,6 +118,7 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     }
   };
   let started_generation: Uint64 | undefined;
+  let suspends_payments: boolean | undefined;
   const skipOperation = (kindIndex: number, isFormat2: boolean) => {
     const fields = readBytes(requireValue(OPERATION_SIZES[kindIndex], "the operation kind"));
     const isKind = (...kinds: typeof OPERATION_KINDS) => kinds.some((kind) => kind === OPERATION_KINDS[kindIndex]);
@@ -134,7 +136,7 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     if (isKind("start_generation")) {
       started_generation = String(fields.readBigUInt64LE());
       if (fields.readUInt8(START_FLAGS_OFFSET) & 2) {
-        readBoolean();
+        suspends_payments = readBoolean();
         readBytes(readCount() * KEY_SIZE);
       }
     }
@@ -172,5 +174,6 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     transaction_count: transactionHashes.length,
     paused_ms: isVersion4 ? String(descriptor.readBigUInt64LE(PAUSED_TIME_OFFSET)) : undefined,
     started_generation,
+    suspends_payments,
   };
 }

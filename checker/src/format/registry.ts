@@ -8,6 +8,9 @@ import { bindClaimToGeneration } from "./membership.js";
 /** In the encoded sequence. */
 const HAS_GENERATIONS_FLAG = 1n << 63n;
 
+/** Is among the roles while payments are suspended. */
+export const PAYMENT_SUSPENSION: RoleAssignment = { role: "compliance_authority", account_id: 2 ** 32 - 1 };
+
 export function encodeCurrency({ code, decimal_count, supply }: Currency): Buffer[] {
   return [Buffer.from(code), encodeUint8(decimal_count), encodeUint64(supply)];
 }

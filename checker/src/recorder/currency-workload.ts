@@ -1,7 +1,7 @@
 // The scenarios of docs/use/currencies.md: atomic transfers, issuance, redemption, freezing and registry changes.
 import { randomBytes, randomInt } from "node:crypto";
 import type { FinalRegistryProof, Leg, Operation, RegistryDelta, RoleAssignment, Transaction } from "../format/api.js";
-import { compareAssignments, computeRegistryMessage, includesAssignment } from "../format/registry.js";
+import { compareAssignments, includesAssignment } from "../format/registry.js";
 import { AMOUNT_MAX, cosignTransaction, createKeyPair, type KeyPair } from "../format/transaction.js";
 import {
   listCosignatures,
@@ -59,7 +59,10 @@ export class CurrencyWorkload {
         .map((currency): RoleAssignment => ({ role: "issuer", account_id: issuer.id, currency }))
         .sort(compareAssignments)
         .concat({ role: "compliance_authority", account_id: this.authority.id });
-      const change = this.sign(issuer, this.createRegistryChange({ currencies: [{ code, decimal_count: 2 }], grants }));
+      const change = this.sign(
+        issuer,
+        this.governor.createRegistryChange({ currencies: [{ code, decimal_count: 2 }], grants }),
+      );
       const isResolved = async () =>
         [200, 422].includes((await client.submit(this.drawHolder(), change, "final")).status);
       await waitUntil(isResolved, timeoutMs);
@@ -233,15 +236,6 @@ export class CurrencyWorkload {
     }
   }
 
-  private createRegistryChange(fields: Partial<RegistryDelta>, chainId = this.client.chain.chainId) {
-    const { membership, registry } = this.client;
-    const position = { epoch: membership.epoch, sequence: registry.sequence };
-    const delta = { ...position, currencies: [], grants: [], revocations: [], ...fields };
-    const message = computeRegistryMessage(chainId, delta, this.client.getGovernanceGeneration());
-    const signatures = this.governor.createSignatures(message);
-    return { kind: "change_registry" as const, delta, signatures };
-  }
-
   /** The registry does not list registrars, so half of the changes of that role break a rule. */
   private drawRoleChange(): Partial<RegistryDelta> {
     const account_id = this.random.drawBoolean(10) ? UNKNOWN_ACCOUNT_ID : this.candidate.id;
@@ -260,7 +254,7 @@ export class CurrencyWorkload {
   /** Two changes race for one sequence, while the candidate uses the roles that it may gain or lose. */
   private async changeRoles(pay: Pay): Promise<void> {
     await this.client.fetchRegistry(this.drawHolder());
-    const changes = createRange(2).map(() => this.createRegistryChange(this.drawRoleChange()));
+    const changes = createRange(2).map(() => this.governor.createRegistryChange(this.drawRoleChange()));
     const currency = this.random.drawElement([this.drawWallet().currency, "XXX"]);
     const transactions = [
       ...changes.map((change) => this.sign(this.drawWallet(), change)),
@@ -275,15 +269,15 @@ export class CurrencyWorkload {
   private drawForbiddenChange(): Operation {
     const { issuer, authority, random } = this;
     const grant: RoleAssignment = { role: "issuer", account_id: authority.id, currency: issuer.currency };
-    const change = this.createRegistryChange({ grants: [grant] });
+    const change = this.governor.createRegistryChange({ grants: [grant] });
     return random.drawElement<() => Operation>([
       () => ({ ...change, signatures: change.signatures.slice(1) }),
-      () => ({ ...change, signatures: this.createRegistryChange({}).signatures }),
-      () => this.createRegistryChange(change.delta, this.client.chain.genesis.salt),
+      () => ({ ...change, signatures: this.governor.createRegistryChange({}).signatures }),
+      () => this.governor.createRegistryChange(change.delta, this.client.chain.genesis.salt),
       () => random.drawElement([{ ...change, signatures: [] }, ...this.registryChanges.slice(-4)]),
-      () => this.createRegistryChange({ revocations: [grant] }),
-      () => this.createRegistryChange({ grants: [grant, grant] }),
-      () => this.createRegistryChange({ currencies: [{ code: issuer.currency, decimal_count: 0 }] }),
+      () => this.governor.createRegistryChange({ revocations: [grant] }),
+      () => this.governor.createRegistryChange({ grants: [grant, grant] }),
+      () => this.governor.createRegistryChange({ currencies: [{ code: issuer.currency, decimal_count: 0 }] }),
     ])();
   }
 

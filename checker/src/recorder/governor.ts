@@ -1,4 +1,4 @@
-// Signs membership changes: real ones, and ones that must never apply.
+// Signs membership and registry changes: real ones, and ones that must never apply.
 import { randomBytes } from "node:crypto";
 import type {
   Delta,
@@ -6,10 +6,12 @@ import type {
   Hex,
   Membership,
   MembershipChange,
+  RegistryDelta,
   Transaction,
   Validator,
 } from "../format/api.js";
 import { computeGovernanceMessage, createDelta, isOccupied } from "../format/membership.js";
+import { computeRegistryMessage } from "../format/registry.js";
 import { createKeyPair, type KeyPair, signMessage } from "../format/transaction.js";
 import { deriveVotingKey } from "../format/voting-key.js";
 import type { WriteEvent } from "../history.js";
@@ -73,6 +75,15 @@ export class Governor {
       return key ? [{ key_index, signature: signMessage(key, message) }] : [];
     });
     return signatures.slice(-governance_threshold);
+  }
+
+  createRegistryChange(fields: Partial<RegistryDelta>, chainId = this.client.chain.chainId) {
+    const { membership, registry } = this.client;
+    const position = { epoch: membership.epoch, sequence: registry.sequence };
+    const delta = { ...position, currencies: [], grants: [], revocations: [], ...fields };
+    const message = computeRegistryMessage(chainId, delta, this.client.getGovernanceGeneration());
+    const signatures = this.createSignatures(message);
+    return { kind: "change_registry" as const, delta, signatures };
   }
 
   drawValidatorIndex(): number {

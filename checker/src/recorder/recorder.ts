@@ -13,6 +13,7 @@ import { KeyWorkload } from "./key-workload.js";
 import { pollNode } from "./poller.js";
 import { followStream } from "./readers.js";
 import { type Endpoint, RecordingClient } from "./recording-client.js";
+import { resumePayments } from "./resumption.js";
 import { runScenarios } from "./scenarios.js";
 import { Sweep, type SweepSettings } from "./sweep.js";
 import { openFundedWallets, Registrar, REGISTRAR_ID } from "./wallets.js";
@@ -34,6 +35,8 @@ export interface Recording {
   generationReader: GenerationReader;
   /** Opens a wallet that nothing uses, so that a restore has an address to lose. It tries each holder once. */
   openSpareWallet: () => Promise<unknown>;
+  /** Returns false unless payments were suspended, and have resumed. */
+  resumePayments: () => Promise<boolean>;
   /** Runs the workload while `runFaults` runs, and then settles its obligations. */
   runWorkload: (runFaults: () => Promise<unknown>) => Promise<void>;
   /** Completes the history after the workload. */
@@ -112,6 +115,7 @@ export async function startRecording(settings: RecorderSettings, writeEvent: Wri
     governor,
     generationReader,
     openSpareWallet,
+    resumePayments: () => resumePayments(governor, registrar, firstWallet, random, settings.timeoutMs),
     runWorkload,
     sweep: new Sweep(client, generationReader, random, settings),
   };

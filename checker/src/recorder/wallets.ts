@@ -1,6 +1,6 @@
 import { randomBytes, randomInt } from "node:crypto";
 import type { Hex, Operation, OutcomeRecord, Transaction } from "../format/api.js";
-import { createKeyPair, deriveDevelopmentKey, type KeyPair } from "../format/transaction.js";
+import { approveTransaction, createKeyPair, deriveDevelopmentKey, type KeyPair } from "../format/transaction.js";
 import { requireValue } from "../support/collections.js";
 import type { Random } from "../support/random.js";
 import { waitUntil } from "../support/time.js";
@@ -42,15 +42,18 @@ export class Registrar {
     this.key = deriveDevelopmentKey(walletSeed, REGISTRAR_ID);
   }
 
-  signOperation(operation: Operation, format?: 2): Transaction {
-    const nonce = String(this.nextNonce++);
-    return this.client.sign(this.key, {
+  signOperation(operation: Operation, format?: 2, approvers: KeyPair[] = []): Transaction {
+    const { client } = this;
+    const fields = {
       format,
       sender: REGISTRAR_ID,
-      nonce,
+      nonce: String(this.nextNonce++),
       expiry_height: DISTANT_EXPIRY_HEIGHT,
-      operation,
-    });
+    };
+    return client.sign(
+      this.key,
+      approveTransaction(client.chain, client.applyFormat({ ...fields, operation }), approvers),
+    );
   }
 
   /** With `format`, the wallet gets the mode `ids`. */
