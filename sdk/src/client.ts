@@ -8,6 +8,7 @@ import { type AccountName, createArgumentError, parseAccountName } from "./forma
 import { readStatement, type StatementPage, type StatementRange } from "./history/statement.js";
 import { type StreamedOutcome, type StreamOptions, streamOutcomes } from "./history/stream.js";
 import type { NonceKey } from "./session/receipts.js";
+import { fetchDatedAccount } from "./session/recovery-date.js";
 import { fetchReservation, type ReservationState } from "./session/reservations.js";
 import { confirmReceipt } from "./session/saved-receipt.js";
 import { type AccountState, Session, type TransactionStatus } from "./session/session.js";
@@ -70,7 +71,7 @@ export class Client {
   /** The result includes every outcome that was final before the call. */
   async getAccount(account: AccountName): Promise<AccountState> {
     const scope = this.#session.createScope();
-    return this.#session.fetchAccount(scope, parseAccountName(account), scope.startTimeMs);
+    return fetchDatedAccount(this.#session, scope, parseAccountName(account));
   }
 
   /** Returns the currencies with their supplies, the issuers, the compliance authorities and the generations. */

@@ -49,7 +49,10 @@ export interface FinalAccount {
   /** With `signers`, it is the hot key. */
   publicKey: string;
   signers?: SignerState;
-  /** Its `request` is a pending replacement of the key, unless a later `generation` has started. */
+  /**
+   * Its `request` is a pending replacement of the key, unless a later `generation` has started. `getAccount` gives the
+   * earliest time of its completion as `due_time_ms`.
+   */
   recovery?: RecoveryState;
   isRegistrar: boolean;
   isFrozen: boolean;

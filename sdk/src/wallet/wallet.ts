@@ -4,6 +4,7 @@ import { derivePaymentId, enableIdsId, normalizeIdempotencyKey } from "../format
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { createImportError } from "../session/account-cache.js";
 import { ImportConflictError } from "../session/receipts.js";
+import { fetchDatedAccount } from "../session/recovery-date.js";
 import type { AccountState, CallScope, Session, TransactionStatus } from "../session/session.js";
 import { copyApprovers, type Signer } from "../signer.js";
 import type { BatchProgress } from "../transport/deadline.js";
@@ -297,7 +298,7 @@ export class Wallet {
 
   async getAccount(): Promise<AccountState> {
     const scope = this.#session.createScope();
-    return this.#session.fetchAccount(scope, this.accountId, scope.startTimeMs);
+    return fetchDatedAccount(this.#session, scope, this.accountId);
   }
 
   /** Returns the outcome of the key's last attempt. It sends no transaction. */

@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { dirname, join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { createSigner, getApprovalMessage, type Signer } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, saveScreenshot, waitForResult } from "../support/browser.js";
-import { Cluster, waitUntil } from "../support/cluster.js";
+import { Cluster, proofledgerPath, waitUntil } from "../support/cluster.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
 const createKey = () => createSigner(randomBytes(32));
@@ -147,4 +148,30 @@ void describe("signers and key recovery", { concurrency: true }, () => {
     await page.locator("#result tr", { hasText: "Set signers" }).getByRole("link").first().click();
     await waitForResult(page, /OperationSet signers.*Signers2 of 3.*limit100\.00 USD/);
   });
+});
+
+test("a key recovery's due time includes a pause before the request, and the margin", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  // The restart ends the clock offset, which pauses the chain for a day.
+  process.env.LD_PRELOAD = join(dirname(proofledgerPath), "../tests/faults/libsystem_faults.so");
+  process.env.PROOFLEDGER_CLOCK_OFFSET_SECONDS = "-86400";
+  await cluster.start().finally(() => delete process.env.LD_PRELOAD);
+  await cluster.runCommand("cluster", "down");
+  await cluster.runCommand("cluster", "up");
+  const delayMs = 3_600_000;
+  const [owner, agent] = [await cluster.createWallet(20), await cluster.createWallet(21)];
+  await owner.setRecovery({ idempotencyKey: "recovery-1", recovery: { account: 21, delayMs } });
+  const { receipt } = await agent.requestRecovery({
+    idempotencyKey: "request-1",
+    account: 20,
+    newKey: createKey().publicKey,
+  });
+  // That of the proof profile `dev`.
+  const marginMs = 10_008;
+  const expectedMs = Number(receipt.proof.finality.headers[0]?.timestamp_ms) + delayMs + marginMs;
+  for (const { recovery, proof } of [await owner.getAccount(), await cluster.createClient().getAccount(20)]) {
+    assert.equal(Number(recovery?.request?.due_time_ms), expectedMs);
+    assert.ok(Number(proof.proof.account.controls?.recovery?.request?.due_time_ms) < expectedMs - 86_000_000);
+  }
 });
