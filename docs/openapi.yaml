@@ -1937,7 +1937,7 @@ components:
         unproven_transfers: {type: integer}
         unfinalized_transfers: {type: integer}
         finalized_transfers_total: {type: integer, description: Since the start of the process.}
-        recovery_time_offset_ms: {type: integer, description: What to add to a key recovery's due time.}
+        recovery_time_offset_ms: {type: integer, description: What to add to a key recovery's due time. Absent while the node lacks its finalized block.}
         finalized_per_second: {type: integer, description: Outcomes over the last 10 seconds.}
         finality_latency_p50_ms: {type: integer, description: From block timestamp to final over the last 10 seconds.}
         finality_latency_p99_ms: {type: integer}

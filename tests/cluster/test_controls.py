@@ -117,7 +117,8 @@ class RecoveryDueTimeTest(ControlCase):
         # The restart ends the clock offset, which pauses the chain for a day.
         with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
                              PROOFLEDGER_CLOCK_OFFSET_SECONDS="-86400"):
-            cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1, replicas=1)
+            cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1, replicas=1,
+                                                                  set="replica.snapshot_interval_transactions=1")
             cluster.stop()
         cluster.start()
         delay_seconds = 3600
@@ -132,6 +133,13 @@ class RecoveryDueTimeTest(ControlCase):
 
         wait_until("the replica has the request",
                    lambda: cluster.fetch_node_status("replica-0")["finalized_height"] >= int(height))
+        self.assertGreater(cluster.fetch_node_status("replica-0").get("recovery_time_offset_ms", 0), 86_000_000)
+
+        # Without the holders, the restarted replica finalizes no block after its snapshot.
+        wait_until("the replica has a snapshot",
+                   lambda: cluster.fetch_node_status("replica-0")["snapshot_height"] >= int(height))
+        cluster.stop()
+        cluster.restart_node("replica-0")
         self.assertGreater(cluster.fetch_node_status("replica-0").get("recovery_time_offset_ms", 0), 86_000_000)
 
 

@@ -48,7 +48,8 @@ class StoredEveryKindTest(ObjectStoreTestCase):
                                            recovery_wallet=RECOVERY_WALLET).wait_for_result()
         self.assert_error(completion, "recovery_not_requested")
         # Only blocks of rules version 4 have an offset.
-        wait_until("a block has the new rules", lambda: self.get_number("producer-0", "recovery_time_offset_ms") > 0)
+        wait_until("a block has the new rules",
+                   lambda: cluster.fetch_node_status("producer-0").get("recovery_time_offset_ms", 0) > 0)
         self.assert_audit_passes(cluster)
 
     def restore_cluster(self):

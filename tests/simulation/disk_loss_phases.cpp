@@ -74,6 +74,17 @@ std::array<MemberList, 2> restart_faulty_members(SimulatedCluster& cluster, Seed
   return lists;
 }
 
+/// Restores every holder from a backup that has each final block, because the checkers permit no loss of one.
+void restore_halted_holders(SimulatedCluster& cluster, const MemberList& holders, SeededRandom& random) {
+  cluster.run_for(2s);
+  std::vector<DiskBackup> backups;
+  std::ranges::transform(holders, std::back_inserter(backups), &ClusterMember::back_up_disk);
+  cluster.run_for(random.draw_duration({0s, 1s}));
+  for (size_t index = 0; index < holders.size(); ++index) holders[index]->restore_disk(backups[index]);
+  start_members(holders);
+  cluster.run_for(2s);
+}
+
 }  // namespace
 
 void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
@@ -307,6 +318,7 @@ void recover_with_suspension(SimulatedCluster& cluster, SeededRandom& random) {
     cluster.run_for(random.draw_duration({200ms, 2s}));
     for (ClusterMember* validator : validators) validator->restore_disk({});
     start_members(validators);
+    if (random.draw_chance(50)) restore_halted_holders(cluster, holders, random);
     if (random.draw_chance(50)) {
       const RecoveryDraft rehearsal = governance.create_draft(request);
       for (ClusterMember* holder : holders) holder->restart();

@@ -30,7 +30,8 @@ void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random);
 /// chain resumes. The recovery must be refused, and must start no generation.
 void apply_late_recovery(SimulatedCluster& cluster, SeededRandom& random);
 
-/// Erases all validators once or twice in a row, and recovers with a suspension of payments, which governance ends.
+/// Erases all validators once or twice in a row, may restore all holders too, and recovers with a suspension of
+/// payments, which governance ends.
 /// A draft whose holders have restarted since, which equals that of a rehearsal, must be refused first.
 void recover_with_suspension(SimulatedCluster& cluster, SeededRandom& random);
 

@@ -12,4 +12,4 @@ Found by a model tester of rules version 4, before its release.
 
 **Cost.** Two header queries. That date omits the margin and later pauses, so it is early. It is late only if the clocks were set back since the request, by less than the time that has passed.
 
-**What remains.** A replica reports 0 from its start until its next final block. The SDK and the commands of 0.3 show `due_time_ms` unchanged.
+**What remains.** The commands of 0.3 show `due_time_ms` unchanged. [A restarted replica](restarted-replica-reported-no-pauses.md) and [the SDK](../sdk/recovery-due-time-lacked-pauses.md) were fixed later.

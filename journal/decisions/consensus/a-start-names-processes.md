@@ -25,4 +25,4 @@ Holders of 0.4 take a start of that format only from their own disk or from f + 
 
 ## Cost
 
-32 bytes for each holder, once. A draft is void if too many holders restart before it is applied. A lying leader can still order a rehearsal's signed start, which suspends openings and payments until governance resumes them.
+32 bytes for each holder, once. A draft is void if too many holders restart before it is applied. A lying leader could still order a rehearsal's signed start, until [holders refused to attest it](../../bugs/consensus/leader-ordered-a-rehearsals-start.md).

@@ -27,6 +27,13 @@ std::vector<const MembershipDelta*> ChangeGuard::list_signed_deltas(std::span<co
   return deltas;
 }
 
+bool ChangeGuard::has_unadopted_start(std::span<const Transaction> transactions) const {
+  return std::ranges::any_of(transactions, [this](const Transaction& transaction) {
+    const auto* operation = find_kind<StartGeneration>(transaction.operation);
+    return operation != nullptr && is_unadopted_start_(*operation);
+  });
+}
+
 bool ChangeGuard::is_unsafe(const MembershipDelta& delta) const {
   const Membership& membership = holder_.chain->membership;
   Membership next = membership;
@@ -40,6 +47,7 @@ bool ChangeGuard::is_suspended(const MembershipDelta& delta) const {
 
 void ChangeGuard::drop_unsafe_batches() {
   pool_.remove_leading_changes([this](const Batch& batch) {
+    if (has_unadopted_start(batch.transactions)) return true;
     return std::ranges::any_of(list_signed_deltas(batch.transactions), [this](const MembershipDelta* delta) {
       return is_suspended(*delta) || is_unsafe(*delta);
     });
@@ -67,6 +75,7 @@ ChangeGuard::ChainCheck ChangeGuard::check_chain(Height certified_height, View v
 }
 
 bool ChangeGuard::check_block(const Block& block, View view) {
+  if (has_unadopted_start(block.transactions)) return false;
   bool is_safe = true;
   for (const MembershipDelta* delta : list_signed_deltas(block.transactions)) {
     record_pending_change(*delta, view);

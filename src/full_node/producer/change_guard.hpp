@@ -17,8 +17,11 @@ namespace proofledger {
 /// Heartbeats lag, so they do not prove the copies of the latest blocks. A holder therefore attests its own removal
 /// only after block_copy_count_min holders that stay have attested that block. Every custody certificate of the block
 /// then implies that many copies among them: it has either an honest removed signer, or enough signers that stay.
+///
+/// Likewise, no holder orders or attests a generation's start that it has not adopted, such as that of a rehearsal.
 class ChangeGuard {
  public:
+  using StartPredicate = std::function<bool(const StartGeneration&)>;
   using DeltaPredicate = std::function<bool(const MembershipDelta&)>;
   struct ChainCheck {
     /// The chain has no unsafe change up to this height.
@@ -28,13 +31,14 @@ class ChangeGuard {
   };
 
   ChangeGuard(const HolderContext& holder, const BlockTree& tree, BatchPool& pool, const CustodyTracker& custody,
-              bool allows_copy_loss, DeltaPredicate removes_needed_copies)
+              bool allows_copy_loss, DeltaPredicate removes_needed_copies, StartPredicate is_unadopted_start)
       : holder_(holder),
         tree_(tree),
         pool_(pool),
         custody_(custody),
         allows_copy_loss_(allows_copy_loss),
-        removes_needed_copies_(std::move(removes_needed_copies)) {}
+        removes_needed_copies_(std::move(removes_needed_copies)),
+        is_unadopted_start_(std::move(is_unadopted_start)) {}
 
   /// Removes the unsafe and suspended changes that the next block could include from the pool. Their clients resend
   /// them.
@@ -47,6 +51,7 @@ class ChangeGuard {
  private:
   /// Returns the deltas that governance has signed.
   std::vector<const MembershipDelta*> list_signed_deltas(std::span<const Transaction> transactions) const;
+  bool has_unadopted_start(std::span<const Transaction> transactions) const;
   bool is_unsafe(const MembershipDelta& delta) const;
   bool is_suspended(const MembershipDelta& delta) const;
   /// Returns false if `block` has an unsafe change.
@@ -62,6 +67,7 @@ class ChangeGuard {
   const CustodyTracker& custody_;
   bool allows_copy_loss_;
   DeltaPredicate removes_needed_copies_;
+  StartPredicate is_unadopted_start_;
   /// This block and its ancestors were accepted in `checked_view_`.
   BlockKey accepted_tip_;
   std::pair<Epoch, View> checked_view_;

@@ -66,8 +66,9 @@ const BlockDescriptor* FinalityGuard::find_descriptor(Height height) {
                                                                                             : nullptr;
 }
 
-uint64_t FinalityGuard::get_recovery_time_offset_ms() const {
-  return proofledger::get_recovery_time_offset_ms(finalized_descriptor_, lag_max_ms_);
+std::optional<uint64_t> FinalityGuard::find_recovery_time_offset_ms() const {
+  if (finalized_descriptor_.height != pipeline_.get_finalized_height()) return std::nullopt;
+  return get_recovery_time_offset_ms(finalized_descriptor_, lag_max_ms_);
 }
 
 // A state that comes from a snapshot has only the header of its block.

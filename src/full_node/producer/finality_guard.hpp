@@ -49,8 +49,8 @@ class FinalityGuard {
   bool is_leader_withholding(View view);
   /// Returns null while the descriptor of the chain's block at `height`, at least the finalized height, is unknown.
   const BlockDescriptor* find_descriptor(Height height);
-  /// Returns what the finalized block adds to the due_time_ms of a key recovery.
-  uint64_t get_recovery_time_offset_ms() const;
+  /// Returns what the finalized block adds to the due_time_ms of a key recovery, or nothing until it is read.
+  std::optional<uint64_t> find_recovery_time_offset_ms() const;
 
  private:
   /// What every leader knows shortly after `time`.

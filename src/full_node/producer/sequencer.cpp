@@ -83,7 +83,8 @@ Sequencer::Sequencer(const Dependencies& dependencies)
                        .store = *replica_.get_stores().block_store,
                        .fetcher = fetcher_}),
       change_guard_(holder_context_, tree_, pool_, custody_, dependencies.settings.allows_copy_loss,
-                    dependencies.removes_needed_copies),
+                    dependencies.removes_needed_copies,
+                    std::bind_front(&GenerationGuard::is_new_start, &generation_guard_)),
       generation_guard_({.context = holder_context_,
                          .tree = tree_,
                          .pipeline = replica_.get_pipeline(),
@@ -471,7 +472,9 @@ void Sequencer::add_status(NodeStatus& status) const {
   status.numbers["unproven_transfers_max"] = context_.tail_size_max;
   status.numbers["admission_window_transfers"] = credits_.get_window_size();
   status.numbers["unordered_transfers"] = pool_.get_transaction_count();
-  status.numbers["recovery_time_offset_ms"] = finality_guard_.get_recovery_time_offset_ms();
+  if (const auto offset_ms = finality_guard_.find_recovery_time_offset_ms()) {
+    status.numbers["recovery_time_offset_ms"] = *offset_ms;
+  }
   status.numbers["generation_pending"] = generation_guard_.is_pending();
   std::vector<NodeId>& faulty_producers = status.node_lists["faulty_producers"];
   for (const auto& [index, evidence] : evidence_store_.get_evidence()) {

@@ -99,6 +99,9 @@ ReplicaNode::ReplicaNode(const Runtime& runtime, const ChainContext& chain, Repl
                 .get_certified_height = [this] { return chains_.find_released_height().value_or(0); },
                 .get_round_trip = [this] { return links_.get_median_round_trip(); }}),
       block_check_queue_(runtime.scheduler.create_job_queue("block-check", 2)) {
+  if (const auto block = stores_.block_store->read_block(pipeline_.get_key(pipeline_.get_finalized_height()))) {
+    finalized_descriptor_ = (*block)->block->descriptor;
+  }
   runtime.scheduler.schedule(0s, [this] { links_.connect_holders(); });
   runtime.scheduler.schedule_periodic(tick_interval, [this] { handle_tick(); });
 }
@@ -165,8 +168,7 @@ void ReplicaNode::handle_tick() {
 void ReplicaNode::on_block_finalized(const TailBlock& block) {
   queries_.handle_finalized(block.committed);
   storage_.handle_finalized(block.committed);
-  recovery_time_offset_ms_ = get_recovery_time_offset_ms(block.ordered->block->descriptor,
-                                                         compute_lag_max_ms(context_.chain->genesis.proof_profile));
+  finalized_descriptor_ = block.ordered->block->descriptor;
 }
 
 NodeStatus ReplicaNode::get_status() const {
@@ -178,7 +180,10 @@ NodeStatus ReplicaNode::get_status() const {
   // The alerts on a stall and on lost producers take this number from holders only.
   status.numbers.erase("finalized_height_age_ms");
   forwarder_.add_status(status);
-  status.numbers["recovery_time_offset_ms"] = recovery_time_offset_ms_;
+  if (finalized_descriptor_ && finalized_descriptor_->height == pipeline_.get_finalized_height()) {
+    status.numbers["recovery_time_offset_ms"] =
+        get_recovery_time_offset_ms(*finalized_descriptor_, compute_lag_max_ms(context_.chain->genesis.proof_profile));
+  }
   const std::vector<uint32_t> live_indexes = links_.list_live_holders();
   const AnswerQuorums quorums = compute_answer_quorums(context_.chain->membership);
   status.numbers["replica_refusing"] = !status.is_serving();

@@ -111,8 +111,8 @@ class ReplicaNode final : public LedgerNode, private ReplicaHost, private ReadGu
   FairJobQueue block_check_queue_;
   /// By holder index: the bytes of its responses in block_check_queue_.
   std::vector<size_t> unchecked_sizes_ = std::vector<size_t>(producer_count_max);
-  /// Of the last block that this process has finalized, or 0.
-  uint64_t recovery_time_offset_ms_ = 0;
+  /// Of the finalized block, unless this replica lacks it, as after the download of a snapshot.
+  std::optional<BlockDescriptor> finalized_descriptor_;
   bool is_update_scheduled_ = false;
   bool is_draining_ = false;
   bool has_checked_abandoned_proof_ = false;

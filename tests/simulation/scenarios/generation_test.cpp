@@ -285,6 +285,29 @@ TEST_F(GenerationScenarioTest, LyingLeaderDoesNotPayBeforeTheGeneration) {
   expect_generation(draft);
 }
 
+TEST_F(GenerationScenarioTest, LeaderDoesNotStartTheGenerationOfARehearsal) {
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.wait_until_ready();
+  RecoveryDraft rehearsal =
+      governance.create_draft({.accepted_warnings = {"not_halted"}, .generation_choices = {.declares_loss = true}});
+  rehearsal.generation.value().start.holder_process_ids = {make_test_hash(1)};
+  governance.sign_again(rehearsal);
+  // Only the leader takes the start, as if f + 1 holders had sent it.
+  ClusterMember& liar = cluster.get_leader();
+  const View view = cluster.get_view();
+  for (const uint32_t offset : {1U, 2U}) {
+    ASSERT_TRUE(liar.host.get_node<Node>().on_message(make_producer_id((liar.get_id().index + offset) % holder_count),
+                                                      Channel::ordering,
+                                                      encode(OrderingMessage(*rehearsal.generation))));
+  }
+  ASSERT_EQ(liar.get_number("generation_pending"), 1U);
+  cluster.run_for(3s);
+  const Submission& transfer = cluster.get_workload().submit_transfer(3, 4, 1);
+  cluster.wait_until("the transfer has a receipt", [&] { return transfer.record.has_value(); });
+  EXPECT_EQ(cluster.get_checker().get_ledger().get_model().get_registry().get_generation(), 0U);
+  EXPECT_GT(cluster.get_view(), view);
+}
+
 TEST_F(GenerationScenarioTest, PowerLossOfAllHoldersAfterTheRecoveryKeepsTheInterval) {
   restore_cluster();
   const RecoveryDraft draft = create_draft();

@@ -50,7 +50,8 @@ async function isCurrent(request) {
  */
 export async function describeAccountControls({ key, controls: { signers, recovery } = {} }, formatMoney) {
   const request = recovery?.request && (await isCurrent(recovery.request)) ? recovery.request : undefined;
-  const offsetMs = request ? ((await fetchJson("v1/status")).recovery_time_offset_ms ?? 0) : 0;
+  const offsetMs = request ? (await fetchJson("v1/status")).recovery_time_offset_ms : undefined;
+  const dueTimeText = offsetMs === undefined ? "" : `${formatTime(Number(request.due_time_ms) + offsetMs)} and `;
   const hasSpent = signers !== undefined && signers.spent_amount !== "0";
   return {
     ...(signers
@@ -65,7 +66,7 @@ export async function describeAccountControls({ key, controls: { signers, recove
       createElement(
         "span",
         "warning",
-        `The key can be replaced from ${formatTime(Number(request.due_time_ms) + offsetMs)} and height ${formatCount(BigInt(request.due_height))} on, unless the owner cancels`,
+        `The key can be replaced from ${dueTimeText}height ${formatCount(BigInt(request.due_height))} on, unless the owner cancels`,
       ),
     "Requested key": request && createKeyCode(request.new_key),
   };
