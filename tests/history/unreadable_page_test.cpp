@@ -10,7 +10,6 @@
 #include "storage/stored_finality.hpp"
 #include "support/bad_sector_file.hpp"
 #include "support/decorated_file_system.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -317,15 +316,27 @@ TEST_F(UnreadableHeaderTest, BadSectorOfAnOldHeaderIsNotFatal) {
   }
 }
 
-TEST_F(UnreadableHeaderTest, DiskWithManyBadSectorsIsFatal) {
+TEST_F(UnreadableHeaderTest, ManyBadSectorsAreNotFatal) {
   segment_height_count = 2048;
   headers = make_test_headers(chain.get_context().genesis_header, 2050);
   open_headers()->append(make_proof(1, 2050));
   for (uint64_t index = 1; index < 100; ++index) bad_offsets[stem + ".headers"].insert(index * page_size);
-  const auto store = open_headers();
-  EXPECT_THROW(store->repair_headers(make_proof(1, 2050)), IoError);
-  expect_known_failure("a store replaces at most 1,024 unreadable headers",
-                       [&] { EXPECT_NO_THROW(store->repair_headers(make_proof(1, 2050))); });
+  auto store = open_headers();
+  constexpr Height proof_size = 205;
+  for (int pass = 0; pass < 2; ++pass) {
+    for (Height first_height = 1; first_height < 2050; first_height += proof_size) {
+      store->repair_headers(make_proof(first_height, first_height + proof_size - 1));
+      for (Height height = first_height; height < first_height + proof_size; ++height)
+        ASSERT_EQ(store->read_header(height).value(), headers[height - 1]);
+    }
+    disk.lose_power(PowerLossMode::drop_all);
+    store = open_headers();
+    EXPECT_EQ(store->get_last_header(), headers.back());
+  }
+  // The replacements stay bounded, and a dropped one is fetched again.
+  EXPECT_EQ(get_error_code(store->read_header(20)), "corrupt");
+  EXPECT_TRUE(store->find_damaged_height(0));
+  EXPECT_NO_THROW(store->repair_headers(make_proof(1, 2050)));
 }
 
 TEST_F(UnreadableHeaderTest, BadSectorOfTheNewestHeaderSegmentIsNotFatal) {
@@ -369,15 +380,24 @@ TEST_F(UnreadableHeaderTest, BadSectorOfTheNewestSegmentOfARunningStoreIsNotFata
   repair_and_verify_headers(std::move(store));
 }
 
-TEST_F(UnreadableHeaderTest, StartFailsIfBadSectorsHideTheFinalHeight) {
-  write_headers(60);
-  const DiskImage image = disk.copy_image();
-  for (const std::string& path : {stem + ".headers", stem + ".certificates"})
-    bad_offsets[path] = {round_up_to_page(image.files.at(path).size()) - page_size};
-  EXPECT_THROW(open_headers(), IoError);
-  EXPECT_TRUE(disk.copy_image().files == image.files);
-  expect_known_failure("a node does not fetch a final height that its disk hides",
-                       [&] { EXPECT_NO_THROW(open_headers()); });
+TEST_F(UnreadableHeaderTest, BadSectorsAtTheEndOfBothFilesHideNoFinalHeight) {
+  write_headers(50);
+  headers = make_test_headers(chain.get_context().genesis_header, 70);
+  Height previous_height = 50;
+  for (const Height stored_height : {52, 54, 70}) {
+    const DiskImage image = disk.copy_image();
+    for (const std::string& path : {stem + ".headers", stem + ".certificates"})
+      bad_offsets[path].insert(round_up_to_page(image.files.at(path).size()) - page_size);
+    const auto store = open_headers();
+    EXPECT_TRUE(disk.copy_image().files == image.files);
+    EXPECT_EQ(scan_stored_finality(file_system, "headers").height, previous_height);
+    for (Height height = store->get_last_header().height + 2; height <= stored_height; height += 2)
+      store->append(make_proof(height - 1, height));
+    store->sync();
+    disk.lose_power(PowerLossMode::drop_all);
+    previous_height = stored_height;
+  }
+  repair_and_verify_headers(open_headers());
 }
 
 TEST_F(UnreadablePageTest, BadSectorOfAnOffsetFileIsNotFatal) {

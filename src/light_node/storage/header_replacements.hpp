@@ -25,8 +25,10 @@ class HeaderReplacements {
 
   /// Never waits for I/O.
   std::optional<HeaderReplacement> find_replacement(Height height) const;
-  /// Durably adds `replacements`, and drops those up to `pruned_height`. Throws IoError if more than count_max would
-  /// remain. One call at a time.
+  /// Returns the highest height in the file of `directory`, or 0. Throws IoError if that file is unreadable.
+  static Height read_last_height(FileSystem& file_system, const std::filesystem::path& directory);
+  /// Durably adds `replacements`. Of the earlier ones it keeps the count_max highest above `pruned_height`; a reader
+  /// finds the others damaged, so they are fetched again. One call at a time.
   void add_replacements(std::span<const HeaderReplacement> replacements, Height pruned_height);
 
  private:

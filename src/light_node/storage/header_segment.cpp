@@ -119,8 +119,12 @@ Result<HeaderRecord> HeaderSegment::read_intact_record(Height height) const {
 }
 
 uint64_t HeaderSegment::get_header_offset(Height height) const {
+  return RecordLog::first_record_offset + (height - first_height_) * get_header_record_size();
+}
+
+uint64_t get_header_record_size() {
   static const uint64_t record_size = RecordLog::compute_record_size(encode(HeaderRecord{}).size());
-  return RecordLog::first_record_offset + (height - first_height_) * record_size;
+  return record_size;
 }
 
 }  // namespace proofledger

@@ -71,4 +71,7 @@ class HeaderSegment {
   std::atomic<bool> are_names_synced_ = false;
 };
 
+/// Returns the number of bytes that each HeaderRecord occupies in its file.
+uint64_t get_header_record_size();
+
 }  // namespace proofledger

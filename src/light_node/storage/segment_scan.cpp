@@ -2,6 +2,7 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "storage/header_replacements.hpp"
 #include "storage/header_segment.hpp"
 #include "storage/height_name.hpp"
 #include "storage/pruned_height_file.hpp"
@@ -44,6 +45,15 @@ bool visit_newest_records(FileSystem& file_system, const std::filesystem::path& 
     if (has_record) break;
   }
   return is_end_readable;
+}
+
+/// Reads no header record: all have one size, and only final headers are written. `directory` must have a header file.
+Height find_last_written_height(FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto [first_height, path] = *list_segment_files(file_system, directory, header_file_kind.extension).rbegin();
+  const uint64_t size = file_system.open_file(path, OpenMode::read_only)->get_size();
+  const uint64_t record_count = (size - std::min(size, RecordLog::first_record_offset)) / get_header_record_size();
+  // A header that belongs into an unreadable page did not extend the file.
+  return std::max(first_height + record_count - 1, HeaderReplacements::read_last_height(file_system, directory));
 }
 
 /// Returns 0 if the file is missing, corrupt or unreadable.
@@ -93,8 +103,7 @@ StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesyst
       });
   // A sync covers both files, so either one shows the last synced height.
   if (!has_last_certificate && !has_last_header) {
-    throw IoError(fmt::format("the last header and the last certificate in {} are unreadable; replace the disk",
-                              directory.string()));
+    finality.height = std::max(finality.height, find_last_written_height(file_system, directory));
   }
   finality.height = std::max(finality.height, finality.header_height);
   return finality;
