@@ -137,40 +137,58 @@ class SnapshotSpaceTest(VolumeTestCase):
 
 
 class PruningSpaceTest(VolumeTestCase):
-    def test_producer_stops_storing_blocks_in_time_to_prune(self):
+    archive_name = "producer-7"
+
+    def setUp(self):
         self.prepare_node("producer-3", archives=4, set=RETENTION_SETTINGS)
-        archive_name = "producer-7"
-        self.cluster.kill_node(archive_name)
+        self.cluster.kill_node(self.archive_name)
         self.start_on_own_volume(self.data_directory)
+        self.pay_until_prunable()
 
-        def get_number(name):
-            return self.try_fetch_status().get(name, 0)
+    def get_number(self, name):
+        return self.try_fetch_status().get(name, 0)
 
+    def pay_until_prunable(self):
+        while not self.get_number("prunable_blocks"):
+            self.cluster.run_command("bench", rate=500, seconds=5)
+
+    def use_up_reserve(self):
+        reserve = self.data_directory / "blocks/space-reserve"
+        wait_until("the reserve is allocated", lambda: reserve.exists() and reserve.stat().st_size == 48 << 20)
+        fill_volume(self.data_directory, 8 << 20)
+        wait_until("the reserve is released", lambda: not reserve.exists())
+        wait_until("the producer runs again", lambda: "prunable_blocks" in self.try_fetch_status())
+
+    def test_producer_stops_storing_blocks_in_time_to_prune(self):
         def read_compaction_interval():
             text = max(self.data_directory.glob("index/OPTIONS-*[0-9]")).read_text()
             return int(re.search(r"periodic_compaction_seconds=(\d+)", text)[1])
 
-        while not get_number("prunable_blocks"):
-            self.cluster.run_command("bench", rate=500, seconds=5)
         fill_volume(self.data_directory, 60 << 20)
-        wait_until("the producer reports disk_full", lambda: get_number("disk_full"))
-        self.cluster.restart_node(archive_name)
-        wait_until("the producer has pruned", lambda: get_number("pruned_height"))
+        wait_until("the producer reports disk_full", lambda: self.get_number("disk_full"))
+        self.cluster.restart_node(self.archive_name)
+        wait_until("the producer has pruned", lambda: self.get_number("pruned_height"))
         wait_until("it has freed the space", lambda: not list(self.data_directory.rglob("*0000000001.blocks")))
         # The volume cannot hold a second copy of the index and its reserve.
         self.assertEqual(read_compaction_interval(), 0)
         (self.data_directory / "filler").unlink()
-        wait_until("the producer resumes", lambda: get_number("ready") and not get_number("disk_full"))
+        wait_until("the producer resumes", lambda: self.get_number("ready") and not self.get_number("disk_full"))
 
-        self.cluster.kill_node(archive_name)
-        while not get_number("prunable_blocks"):
-            self.cluster.run_command("bench", rate=500, seconds=5)
+        self.cluster.kill_node(self.archive_name)
+        self.pay_until_prunable()
+        oldest_file = min(self.data_directory.rglob("*.blocks"))
+        self.use_up_reserve()
+        self.cluster.restart_node(self.archive_name)
+        wait_until("the producer has pruned again", lambda: not oldest_file.exists())
+
+    def test_producer_prunes_after_its_reserve_is_used_up(self):
+        self.use_up_reserve()
         fill_volume(self.data_directory, 8 << 20)
         wait_until("the producer has halted",
                    lambda: (status := self.try_fetch_status()).get("disk_full") and "prunable_blocks" not in status)
         oldest_file = min(self.data_directory.rglob("*.blocks"))
-        self.cluster.restart_node(archive_name)
-        self.cluster.wait_until_ready(archive_name)
+        self.cluster.restart_node(self.archive_name)
+        self.cluster.wait_until_ready(self.archive_name)
         has_pruned = poll_until(lambda: not oldest_file.exists(), 5)
-        with expect_known_failure("a producer with under 16 MiB free never prunes"):
+        with expect_known_failure("a producer with under 16 MiB free and no reserve never prunes"):
             self.assertTrue(has_pruned)

@@ -3,8 +3,10 @@
 #include "access/token_registry.hpp"
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
+#include "node/disk_space.hpp"
 #include "node/release_switch.hpp"
 #include "objects/s3_store.hpp"
+#include "producer/block_deletion.hpp"
 #include "producer/ledger_daemon.hpp"
 
 namespace proofledger {
@@ -39,6 +41,7 @@ Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnviro
                                           return Producer::create(runtime, environment.chain, options, index);
                                         });
   if (node) node->cancel_jobs = [stop_source] { stop_source.request_stop(); };
+  if (node && deletes_old_blocks(options.producer)) maintain_space_reserve(runtime.scheduler, options.data_directory);
   return node;
 }
 

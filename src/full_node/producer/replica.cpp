@@ -2,6 +2,7 @@
 
 #include "execution/replay_limits.hpp"
 #include "execution/skipped_change.hpp"
+#include "producer/block_deletion.hpp"
 #include "producer/epoch_end.hpp"
 #include "producer/state_loader.hpp"
 #include "producer/tail_limit.hpp"
@@ -46,7 +47,7 @@ Replica::Replica(const HolderContext& context, const ProducerOptions& options, R
                   context_.request_update();
                 }),
       writer_(context_, *stores_.block_store, tree_,
-              options_.producer.retention_block_count != 0 ? options_.data_directory / "blocks" : ""),
+              deletes_old_blocks(options_.producer) ? options_.data_directory / "blocks" : ""),
       fetcher_({.context = context_,
                 .tree = tree_,
                 .pool = pool_,

@@ -1,9 +1,12 @@
 #include "node/disk_space.hpp"
 
+#include <fcntl.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
 #include <system_error>
+
+#include "node/child_process.hpp"
 
 namespace proofledger {
 namespace {
@@ -11,6 +14,10 @@ namespace {
 constexpr uint64_t resume_size_min = uint64_t{128} << 20;
 constexpr uint64_t available_inode_count_min = 16;
 constexpr uint64_t resume_inode_count_min = 64;
+constexpr auto space_reserve_path = "blocks/space-reserve";
+/// With available_disk_size_min, this is the free space below which the block writer waits.
+constexpr off_t space_reserve_size = off_t{48} << 20;
+constexpr Duration space_reserve_check_interval = 10s;
 
 /// Returns the file systems that the node must be able to write to. Snapshots are optional. One that cannot be queried
 /// is left out, which leaves the error to the node's own I/O.
@@ -39,7 +46,27 @@ void add_volume_status(const std::string& prefix, const struct statvfs& volume, 
   status.numbers[prefix + "_size_bytes"] = uint64_t{volume.f_blocks} * volume.f_frsize;
 }
 
+/// A failure leaves a shorter file, which the next call extends.
+void allocate_space_reserve(const std::filesystem::path& directory) {
+  if (!has_disk_space_to_resume(directory)) return;
+  const Descriptor file(::open((directory / space_reserve_path).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (file.get_number() >= 0) ::posix_fallocate(file.get_number(), 0, space_reserve_size);
+}
+
 }  // namespace
+
+void maintain_space_reserve(Scheduler& scheduler, const std::filesystem::path& directory) {
+  allocate_space_reserve(directory);
+  JobQueue& queue = scheduler.create_job_queue("space-reserve", 1);
+  scheduler.schedule_periodic(space_reserve_check_interval, [&queue, directory] {
+    queue.submit([directory] { allocate_space_reserve(directory); }, [] {});
+  });
+}
+
+bool release_space_reserve(const std::filesystem::path& directory) {
+  std::error_code error;
+  return std::filesystem::remove(directory / space_reserve_path, error);
+}
 
 bool is_disk_full(const std::filesystem::path& directory) {
   return !has_available_space(directory, available_disk_size_min, available_inode_count_min);

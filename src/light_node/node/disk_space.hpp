@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "runtime/node.hpp"
+#include "runtime/runtime.hpp"
 
 namespace proofledger {
 
@@ -17,6 +18,11 @@ bool is_space_error(const std::exception& error);
 
 /// Returns true if a node that stopped for a full disk can start again. The margin covers its preallocated files.
 bool has_disk_space_to_resume(const std::filesystem::path& directory);
+
+/// While `scheduler` runs, keeps a file allocated in the data `directory` whenever has_disk_space_to_resume().
+void maintain_space_reserve(Scheduler& scheduler, const std::filesystem::path& directory);
+/// Removes that file, and returns true if it existed. The node can then run and delete blocks, but stores none.
+bool release_space_reserve(const std::filesystem::path& directory);
 
 /// Adds the free space and size of the file system of `directory` and of each store. disk_available_bytes and
 /// disk_size_bytes repeat those of the required file system with the fewest free bytes.

@@ -249,9 +249,11 @@ Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEn
       // A copy-on-write file system can need space for a removal.
       spdlog::warn("temporary files remain in {}: {}", directory.string(), error.what());
     }
+    const bool has_released_reserve = release_space_reserve(directory);
     const auto resume_time = std::chrono::steady_clock::now() + disk_full_duration_min;
     const auto can_resume = [&] {
-      return std::chrono::steady_clock::now() >= resume_time && has_disk_space_to_resume(directory);
+      return std::chrono::steady_clock::now() >= resume_time &&
+             (has_released_reserve ? !is_disk_full(directory) : has_disk_space_to_resume(directory));
     };
     return run_halted_node(fmt::format("waiting for free space in {}: {}", directory.string(), detail),
                            {"disk_full", can_resume});

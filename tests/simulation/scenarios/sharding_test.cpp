@@ -178,6 +178,21 @@ TEST_F(ShardingTest, EveryHolderAnswersLikeOneThatHasTurnedShardingOff) {
   EXPECT_GT(get_holder(6).get_number("remote_reads_total"), 0);
 }
 
+TEST_F(ShardingTest, HolderWithAnAlmostFullDiskStoresNoBlockAndStillDeletes) {
+  ClusterMember& holder = get_holder(5);
+  holder.keeps_all_blocks = true;
+  holder.restart();
+  expect_complete_history(cluster, holder);
+  holder.keeps_all_blocks = false;
+  SimulatedFileSystem& disk = holder.host.get_file_system();
+  disk.set_capacity(disk.get_used_size() + (32 << 20));
+  holder.restart();
+  cluster.wait_until("the holder waits for space", [&] { return holder.get_number("disk_full") != 0; });
+  cluster.wait_until("it has deleted the shards of others", [&] { return count_copies() == std::set{copy_count}; });
+  disk.set_capacity(std::nullopt);
+  cluster.finish();
+}
+
 TEST_F(ShardingTest, RemoteReadsFailOverFromLyingAndSilentHolders) {
   const std::vector<Bytes> expected = read_old_history(get_holder(3));
   restart_holders(std::array{4U, 8U, 1U}, "forge-results");
