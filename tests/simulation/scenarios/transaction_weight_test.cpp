@@ -120,6 +120,17 @@ class ExpiryBurstTest : public TransactionWeightTest {
   }
 };
 
+TEST_F(ExpiryBurstTest, FollowersSubmitTheExpiriesThatTheLeaderWithholds) {
+  const ClusterMember& leader = install_faulty_leader("withhold-expiries");
+  const Reserve reserve{.recipient = 1, .resolver = 2, .amount = 1, .valid_for_ms = 5000, .currency = test_currency};
+  wait_until_applied(submit_attempt(keyed_account, make_test_payment(chain_id, keyed_account, "a/reserve"), reserve));
+  const ClusterMember& follower = get_successor();
+  cluster.run_for(6s);
+  ASSERT_EQ(follower.get_number("ingress_open_reservations"), 1);
+  cluster.wait_until("it has expired", [&] { return follower.get_number("ingress_open_reservations") == 0; }, 15s);
+  EXPECT_EQ(&cluster.get_leader(), &leader);
+}
+
 TEST_F(ExpiryBurstTest, SimultaneousExpiriesDoNotDelayOtherTransfers) {
   const TimePoint expiry_time = cluster.get_simulator().get_time() + 25s;
   const auto get_remaining_time = [&] { return expiry_time - cluster.get_simulator().get_time(); };
