@@ -66,6 +66,14 @@ class PreviousReleaseTest(UpgradeTestCase):
         self.wait_until_running(["producer-1", "validator-1"], RELEASE)
         self.assert_history_continues()
 
+    def test_added_node_needs_the_release_that_the_others_run(self):
+        self.start_previous_cluster(validators=4, provers=1)
+        refusal = self.cluster.run_command("cluster", "add", "validator", **self.sender, expected_exit_code=1)
+        self.assert_error(refusal, "release_missing", PREVIOUS_RELEASE)
+        self.assertEqual(self.cluster.run_command("membership", "show")["epoch"], 0)
+        self.install_release(self.list_names(None), PREVIOUS_RELEASE, PREVIOUS_BIN_DIRECTORY)
+        self.wait_until_running([self.add_node("validator")], PREVIOUS_RELEASE)
+
     def test_stopped_cluster_runs_its_release_only_if_that_is_installed(self):
         self.start_previous_cluster(validators=4, provers=1, replicas=1)
         cluster, names = self.cluster, self.list_names(None)

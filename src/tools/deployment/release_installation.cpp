@@ -2,14 +2,18 @@
 
 #include <map>
 
+#include "deployment/node_state.hpp"
 #include "files/directory_lock.hpp"
 #include "net/host.hpp"
+#include "net/http_json.hpp"
 
 namespace proofledger {
 
 namespace fs = std::filesystem;
 
 namespace {
+
+constexpr Duration status_timeout = 2s;
 
 fs::path get_daemon_path(const fs::path& program_directory, NodeId node) {
   return program_directory / fmt::format("proofledger-{}", get_role_name(node.role));
@@ -24,6 +28,13 @@ void link_release(const ClusterLayout& layout, NodeId node, ReleaseNumber releas
   fs::create_directory_symlink(fs::absolute(program_directory), temporary_link);
   fs::rename(temporary_link, directory / format_release(release));
   file_system.sync_directory(directory);
+}
+
+/// After a restore or an upgrade that stops all nodes, they can run a later release than the membership names.
+bool is_release_running(const Cluster& cluster, ReleaseNumber release) {
+  return std::ranges::any_of(observe_nodes(cluster, cluster.nodes, status_timeout), [&](const NodeObservation& other) {
+    return get_string_member(other.status, "version").starts_with(format_release(release) + ".");
+  });
 }
 
 }  // namespace
@@ -62,8 +73,11 @@ Status install_cluster_releases(const Cluster& cluster, NodeId node, ReleaseNumb
         ++link_counts[*release][fs::canonical(entry.path())];
     }
   }
-  if (active_release > get_own_release() && !link_counts.contains(active_release)) {
-    return make_error("release_missing", "no node has the {} of the active release {}; run `cluster install` first",
+  if (!link_counts.contains(active_release) &&
+      (active_release > get_own_release() ||
+       (active_release < get_own_release() && is_release_running(cluster, active_release)))) {
+    return make_error("release_missing",
+                      "no node has installed the {0} of the active release {1}; run `cluster install {1} DIR` first",
                       get_role_name(node.role), format_release(active_release));
   }
   for (const auto& [release, counts] : link_counts) {
