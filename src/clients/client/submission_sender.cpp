@@ -190,6 +190,9 @@ std::optional<uint32_t> SubmissionSender::choose_outside_domain(const Submission
     return entry.has_claim_from(index) || links_[index].awaits_probe() ||
            !has_capacity(entry.submission.transaction.sender, index, now);
   });
+  // A sample for reference must arrive, so it does not probe a suspected producer while there is another.
+  const auto is_suspected = [this](uint32_t index) { return links_[index].is_suspected; };
+  if (!entry.producer_index && !std::ranges::all_of(others, is_suspected)) std::erase_if(others, is_suspected);
   if (others.empty()) return std::nullopt;
   return others[runtime_.random.draw_uint64() % others.size()];
 }

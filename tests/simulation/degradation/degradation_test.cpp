@@ -183,7 +183,8 @@ INSTANTIATE_TEST_SUITE_P(Regression, DegradationTest,
                                          std::tuple(leader, withholding), std::tuple(leader_domain, isolation),
                                          std::tuple(leader, proposal_omission), std::tuple(leader, lease_omission),
                                          std::tuple(leader, head_splitting), std::tuple(successor_domain, isolation),
-                                         std::tuple(successor_domain, make_disk_fault(5s))),
+                                         std::tuple(successor_domain, make_disk_fault(5s)),
+                                         std::tuple(successor_domain, withholding)),
                          get_test_name);
 INSTANTIATE_TEST_SUITE_P(Hardest, DegradationTest, testing::ValuesIn(hardest_cases), get_test_name);
 // These take over ten minutes of CPU time, so ctest leaves them out. Run them with --gtest_filter='LongRunning*'.
