@@ -102,6 +102,8 @@ struct HolderStatus {
   uint64_t local_backlog = 0;
   /// The sender stores no block that is over download_window above this height.
   Height executed_height = 0;
+  /// The recent utilization of the sender's commit thread.
+  uint8_t commit_busy_percent = 0;
 };
 
 Status validate_holder_status(const HolderStatus& status);

@@ -20,7 +20,8 @@ struct LeaderPreference {
   Duration round_trip{};
   /// The longest time that this producer has recently taken to commit one block.
   Duration commit_duration{};
-  /// True while this producer is catching up, or reaches no prover. It then leads only if no other candidate can.
+  /// True while this producer is catching up, commits much slower than the others, or reaches no prover. It then leads
+  /// only if no other candidate can.
   bool is_unable_to_lead = false;
 };
 

@@ -22,6 +22,9 @@ constexpr Duration grace_duration = 500ms;
 constexpr Duration outage_duration_min = 1s;
 /// Covers a client's next poll, and the receipts of what it has submitted until then.
 constexpr Duration client_drain_duration = 2s;
+/// A leader with the first utilization of its commit thread yields to producers with at most the second.
+constexpr uint8_t saturated_commit_percent = 90;
+constexpr uint8_t unsaturated_commit_percent = 50;
 
 }  // namespace
 
@@ -103,6 +106,18 @@ bool DegradationMonitor::is_isolated() const {
   return silent_count >= quorums.release_count && quorums.holder_count - silent_count < quorums.release_count;
 }
 
+// Nothing finalizes before the leader has committed it, so the other producers measure no excess delay.
+bool DegradationMonitor::is_commit_bottleneck() const {
+  const PeerTable& peers = context_.peers;
+  if (peers.get_status(context_.self_index).commit_busy_percent < saturated_commit_percent) return false;
+  const std::vector<uint32_t>& candidates = context_.chain->leader_candidates;
+  const size_t faster_count = std::ranges::count_if(candidates, [&](uint32_t index) {
+    return peers.is_serving(index) && peers.has_current_state(index) &&
+           peers.get_status(index).commit_busy_percent <= unsaturated_commit_percent;
+  });
+  return 3 * faster_count >= 2 * candidates.size();
+}
+
 LeaderPreference DegradationMonitor::compute_preference() const {
   std::vector<std::pair<Duration, uint32_t>> ranking;
   for (const uint32_t index : context_.chain->leader_candidates) {
@@ -112,6 +127,7 @@ LeaderPreference DegradationMonitor::compute_preference() const {
   // If all producers take turns in being slow, a view change gains nothing.
   const Duration common_delay = 2 * ranking[(ranking.size() - 1) / 3].first;
   LeaderPreference preference;
+  preference.is_unable_to_lead = is_commit_bottleneck();
   for (const auto& [delay, index] : ranking) {
     // The lower limit keeps the lead from a producer whose delay has the same cause, but has grown less so far.
     if (delay > common_delay + leader_delay_max_ / 4) preference.skipped_indexes.push_back(index);

@@ -38,6 +38,8 @@ class DegradationMonitor {
   /// Returns true if the silent holders could finalize blocks, and the others cannot. One that closes its link has
   /// stopped, and so serves no client either.
   bool is_isolated() const;
+  /// Returns true if this producer's commit thread is saturated, while those of two-thirds of the candidates are not.
+  bool is_commit_bottleneck() const;
   /// Returns true if this producer has a local backlog, and has recently finalized a block.
   bool update_backlog_progress();
 

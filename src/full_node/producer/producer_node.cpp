@@ -179,7 +179,7 @@ void ProducerNode::monitor_degradation() {
   for (const uint32_t index : sequencer_.list_withholders()) {
     if (std::ranges::count(preference.skipped_indexes, index) == 0) preference.skipped_indexes.push_back(index);
   }
-  preference.is_unable_to_lead = replica_.is_committing_old_blocks() || proving_.is_cut_off_from_provers();
+  preference.is_unable_to_lead |= replica_.is_committing_old_blocks() || proving_.is_cut_off_from_provers();
   preference.round_trip = sequencer_.get_delay_meter().get_usual_base_round_trip();
   preference.commit_duration = commit_timer_.get_peak_duration();
   consensus_->set_leader_preference(std::move(preference));
@@ -264,7 +264,8 @@ void ProducerNode::broadcast_status() {
                                .history = recovery_.get_history_claim(),
                                .is_draining = is_draining,
                                .is_ready = queries_.is_ready(),
-                               .absent_prover_indexes = proving_.list_absent_provers()});
+                               .absent_prover_indexes = proving_.list_absent_provers(),
+                               .commit_busy_percent = commit_timer_.get_busy_percent()});
   replica_feed_.broadcast_status();
 }
 

@@ -72,5 +72,18 @@ TEST_F(BacklogTest, LeaderIsNotReplacedForLongCommitsThatAllProducersHave) {
   EXPECT_EQ(cluster.get_view(), view);
 }
 
+TEST_F(BacklogTest, LeaderWhoseCommitsLimitAllLanesIsReplaced) {
+  const View view = cluster.get_view();
+  for (uint32_t index = 0; index < producer_count; ++index) {
+    const bool is_leader = &get_producer(index) == &cluster.get_leader();
+    commit_cost.limit_rate(get_producer(index), is_leader ? peak_rate / 2 : peak_rate * 3);
+  }
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  load.schedule_transfers(peak_rate, 12s);
+  cluster.run_for(12s);
+  EXPECT_EQ(cluster.get_view(), view + 1);
+  EXPECT_GE(count_receipts(start_time + 8s, 4s) / 4, peak_rate * 9 / 10);
+}
+
 }  // namespace
 }  // namespace proofledger

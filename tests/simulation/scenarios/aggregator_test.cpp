@@ -75,8 +75,8 @@ TEST_F(AggregatorTest, OnlyTheLeaderSelectsTheViewCertificate) {
     if (message.receiver.get_id() != make_producer_id(cluster.get_chain().get_leader(view)))
       first_senders.emplace(view, message.sender.get_id());
   });
-  for (uint32_t index = 0; index < 4; ++index)
-    cluster.get_network().partition({&get_aggregator(index).host}, {&get_successor().host});
+  for (const SimulatedHost* host : cluster.get_simulator().get_hosts())
+    cluster.get_network().set_link_settings(get_successor().host, *host, {.latency = {50ms, 50ms}});
   cluster.get_leader().restart();
   cluster.wait_until_ready();
   EXPECT_FALSE(first_senders.empty());
