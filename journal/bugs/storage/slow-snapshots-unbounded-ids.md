@@ -19,4 +19,6 @@ A holder whose write stalls falls behind instead of growing.
 | The first node of each wallet that has a key | 112 to 160 bytes, so up to 6.4 GB for 40 million wallets | A paged table of roots |
 | Branches and bucket headers | 3 to 5 bytes for each key, or up to 2.7 GB for an hour of the peak | Paged inner nodes, and so another snapshot format |
 
-The index's backlog is bounded, but at about 2.3 GB. It may explain why the largest producer had 2.2 GiB more than the mean; that run did not record it.
+**Why the largest producer had 2.2 GiB more than the mean.** I guessed the index's backlog, which may reach 2.3 GB. One run of four producers, with 14,000 random keys a second and one producer running 15% of the time, did not support that.
+After 2 million keys the slow one had 572 MiB and a normal one 298. Its index was at most 1,500 behind, but it had up to 105,000 executed transactions unfinalized, and 22,000 pooled.
+Both are bounded, at the peak by 1.4 and 1.3 GB (calculated). I left them, because a shorter tail would shrink the replay's groups.
