@@ -19,6 +19,12 @@ Every light payment was applied. The limit of 3,000 stands to this disk as the f
 **Cause.** The credits pace only once a stage has measured its capacity. Until then the window is four full blocks, whatever they cost the disks, and a light transfer is ordered behind them.
 Some view changes blamed a silent leader, probably because the batches exceeded the small cache and the protocol thread read their pages again.
 
-**Fix.** None was tried, for lack of time. The first window would have to count the uncached pages of the admitted keys.
+**Fix.** None was built. Three designs were rejected on paper:
+
+| Design | Why not |
+|---|---|
+| A slow start that refuses a heavy sender's uncached keys | Each snapshot makes pages uncached, so fast disks would refuse bursts and the peak too |
+| One that delays them, and doubles with time | It would pass the test, but not bound the repeated bursts of the real case |
+| A window from the reads' measured duration | The most promising. It needs the distinct pages of each transaction, and a simulated disk that charges the verification's reads too. |
 
 **Test.** `BurstOfUncachedKeysDoesNotDelayALightSender` is expected to fail: a light transfer takes over 9 s behind 10,000 keys, on disks of 1,000 reads a second.

@@ -77,3 +77,5 @@ The refusals were the early ones, of transactions that would *probably* time out
 | The same, but only while the queue moves, which `SenderFairnessTest` requires; on a later commit | 4 of 9 | Not measured |
 
 None was adopted. The third is the most promising, but changes when a heavy sender is first refused, from 150 to 300 ms.
+
+A later variant refused nothing early while a partner had under 64 waiting. Seed offset 16 then refused 2 instead of 3, so those do time out, and it was dropped too. The test's search now starts at that offset.

@@ -95,7 +95,11 @@ void AdmissionCredits::update_meters(TimePoint now, const Sample& sample) {
   const Seconds link_time =
       std::max<Seconds>(link_queue_fraction * queue_delay_max_, 2 * sample.round_trip) + sample.block_interval;
   // Half of the delay of a busy disk is the wait for its previous write.
-  const Seconds disk_time = std::min<Seconds>(sample.disk_delay / 2, disk_queue_fraction * queue_delay_max_);
+  const Seconds busy_disk_time = std::min<Seconds>(sample.disk_delay / 2, disk_queue_fraction * queue_delay_max_);
+  // With slow syncs, on any holder that custody needs, that wait is no queue however long it is. A transaction that
+  // just misses a write waits for two.
+  const Seconds group_wait = meters_[custody].get_group_wait();
+  const Seconds disk_time = std::max(busy_disk_time, group_wait > link_time ? 2 * group_wait : Seconds(0));
   const Seconds proving_time = proving_queue_fraction * queue_delay_max_;
   for (const Stage stage : {custody, proving}) {
     // A busy disk completes several blocks with each write.
@@ -117,8 +121,11 @@ void AdmissionCredits::update_meters(TimePoint now, const Sample& sample) {
   const Seconds custody_target = link_time + disk_time + jitter_allowances_[custody];
   add_stage_sample(custody, custody_target, custody_target / 2, path_delay + proving_time);
   // Proofs of larger blocks take longer, and the provers' nominal capacity covers the time until the target is reached.
+  // This stage includes the other, whose base delay rises first.
+  const Seconds base_delay_rise =
+      std::max(meters_[custody].get_base_delay() - meters_[proving].get_base_delay(), Seconds(0));
   const Seconds proving_target =
-      link_time + proving_time + jitter_allowances_[proving] + meters_[custody].get_queue_time();
+      link_time + proving_time + jitter_allowances_[proving] + meters_[custody].get_queue_time() + base_delay_rise;
   add_stage_sample(proving, proving_target, proving_target, path_delay);
 }
 

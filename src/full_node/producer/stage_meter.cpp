@@ -19,6 +19,10 @@ constexpr double drain_slope_max = 0.5;
 constexpr int jitter_sample_count_max = 32;
 /// A fall counts as at most twice the jitter plus this, so that the end of one stall or overload adds little.
 constexpr StageMeter::Seconds outlier_margin = 100ms;
+/// A stage with a lower base delay completes single blocks.
+constexpr StageMeter::Seconds grouped_delay_min = 100ms;
+/// For each completion, because a lane's few arrivals may span less than their group.
+constexpr double group_wait_decay_factor = 0.75;
 
 }  // namespace
 
@@ -41,7 +45,8 @@ double StageMeter::measure_rate(Time start_time, Time end_time) const {
 
 double StageMeter::measure_earlier_rate(TimePoint now) const {
   const Time end_time = now - std::min(queue_time_, target_delay_);
-  return measure_rate(end_time - get_history_length(), end_time);
+  // The queue lengthens the history, but the completions before its earlier start are gone.
+  return measure_rate(std::clamp(completions_.front().time, end_time - get_history_length(), end_time), end_time);
 }
 
 void StageMeter::add_sample(TimePoint now, const Sample& sample) {
@@ -56,6 +61,7 @@ void StageMeter::add_sample(TimePoint now, const Sample& sample) {
   if (const std::optional<Seconds> delay = remove_passed_arrivals(now, sample.pending_count)) {
     update_jitter(now, oldest_delay - sample.block_interval, *delay);
     update_base_delay(now, *delay, queue_time_min);
+    group_wait_ = std::max(oldest_delay - *delay, group_wait_decay_factor * group_wait_);
     queue_time_ = *delay - *base_delay_;
     if (queue_time_ > queue_time_min)
       record_queue(now, queue_time_, has_backlog && queue_time_ > sample.saturating_queue_time);
@@ -123,18 +129,23 @@ void StageMeter::update_base_delay(Time now, Seconds delay, Seconds queue_time_m
   const Seconds duration_min = get_history_length() / 2;
   const double rate = measure_rate(now - duration_min, now);
   if (unconfirmed_raise_ && rate > unconfirmed_raise_->confirming_rate) unconfirmed_raise_.reset();
-  if (delay <= *base_delay_ + queue_time_min) return plateau_.reset();
+  // A transaction that just misses a group waits for two.
+  const bool is_grouped = *base_delay_ > grouped_delay_min && group_wait_ > *base_delay_ / 2;
+  if (delay <= (is_grouped ? 2 : 1) * *base_delay_ + queue_time_min) return plateau_.reset();
   if (const auto raise = std::exchange(unconfirmed_raise_, std::nullopt)) {
     base_delay_ = std::min(*base_delay_, raise->previous_base_delay);
     revert_time_ = now;
   }
   if (!plateau_ || delay > noise_factor * plateau_->first_delay || noise_factor * delay < plateau_->first_delay)
-    plateau_ = {.first_delay = delay, .delay_min = delay, .explained_time = now};
+    plateau_ = {.first_delay = delay, .delay_min = delay, .start_time = now, .explained_time = now};
   Plateau& plateau = *plateau_;
   plateau.delay_min = std::min(plateau.delay_min, delay);
   plateau.rate_max = std::max(plateau.rate_max, rate);
   if (2 * rate >= plateau.rate_max) plateau.explained_time = std::max(plateau.explained_time, last_limit_time_);
-  if (now - plateau.explained_time < duration_min) return;
+  // Pacing would have brought a queue to its target by the third group.
+  const bool ignores_pacing =
+      group_wait_ > delay / 2 && plateau.delay_min > 2 * target_delay_ && now - plateau.start_time > 1.5 * delay;
+  if (now - plateau.explained_time < duration_min && !ignores_pacing) return;
   unconfirmed_raise_ = {*base_delay_, noise_factor * rate};
   base_delay_ = plateau.delay_min;
   plateau_.reset();

@@ -35,7 +35,11 @@ class StageMeter {
 
   /// Returns the base delay plus the target for the queue time.
   Seconds get_target_delay() const { return target_delay_; }
+  Seconds get_base_delay() const { return base_delay_.value_or(Seconds(0)); }
   Seconds get_queue_time() const { return queue_time_; }
+  /// Returns how much longer the oldest transaction of recent completions waited than the newest, but at most the
+  /// base delay. A stage with a long fixed delay, such as a slow sync, completes that many arrivals together.
+  Seconds get_group_wait() const { return std::min(group_wait_, get_base_delay()); }
   /// Returns the mean fall of the delay from its peaks, beyond what the draining of a queue explains.
   Seconds get_jitter() const { return base_delay_ ? jitter_ : Seconds(0); }
   /// A rate is the capacity only during a saturation. Otherwise a step from idle would meet a slow start.
@@ -72,6 +76,7 @@ class StageMeter {
   struct Plateau {
     Seconds first_delay;
     Seconds delay_min;
+    Time start_time;
     /// Until then, a queue can explain the delay.
     Time explained_time;
     double rate_max = 0;
@@ -101,6 +106,7 @@ class StageMeter {
   std::optional<Seconds> base_delay_;
   Seconds target_delay_{};
   Seconds queue_time_{};
+  Seconds group_wait_{};
   /// The highest delay, less what a queue could have drained since.
   Seconds peak_delay_{};
   /// How far the completions are ahead of their mean rate; at most the fall of the delay from peak_delay_.

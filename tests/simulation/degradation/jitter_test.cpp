@@ -63,7 +63,7 @@ INSTANTIATE_TEST_SUITE_P(LongestStallMs, JitterTest, testing::Values(30, 150));
 // seed_offset that it prints last.
 TEST(JitterSeedsTest, LongStallsCauseNoRefusalWithAnySeed) {
   int64_t refused_count = 0;
-  for (uint64_t seed_offset = 8; refused_count == 0 && seed_offset < 200; ++seed_offset) {
+  for (uint64_t seed_offset = 16; refused_count == 0 && seed_offset < 200; ++seed_offset) {
     fmt::print("seed_offset {}: ", seed_offset);
     refused_count = count_refusals_under_stalls(150ms, seed_offset);
   }

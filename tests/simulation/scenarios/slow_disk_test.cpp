@@ -43,18 +43,30 @@ INSTANTIATE_TEST_SUITE_P(Syncs, SlowDiskTest,
 class SlowSignerTest : public LoadedClusterTest {
  protected:
   SlowSignerTest() : LoadedClusterTest({.chain = {.producer_count = 5}}) {}
+
+  /// Returns the number of refusals in 30 s in which custody needs a disk with that `sync_duration`.
+  uint64_t count_refusals_with_slow_disk(const DurationRange& sync_duration) {
+    get_successor(2).host.crash();
+    cluster.run_for(5s);
+    const Workload& workload = cluster.get_workload();
+    EXPECT_EQ(workload.count_refusals(RefusalReason::overloaded), 0);
+    get_successor(3).host.settings.sync_duration = sync_duration;
+    cluster.run_for(30s);
+    cluster.finish();
+    return workload.count_refusals(RefusalReason::overloaded);
+  }
 };
 
 TEST_F(SlowSignerTest, SlowDiskThatCustodyNeedsCausesNoRefusal) {
-  get_successor(2).host.crash();
-  cluster.run_for(5s);
-  const Workload& workload = cluster.get_workload();
-  ASSERT_EQ(workload.count_refusals(RefusalReason::overloaded), 0);
-  get_successor(3).host.settings.sync_duration = {400ms, 400ms};
-  cluster.run_for(30s);
-  cluster.finish();
-  const uint64_t refusal_count = workload.count_refusals(RefusalReason::overloaded);
-  expect_known_failure("admission takes the slow syncs of a peer for a queue", [&] { EXPECT_EQ(refusal_count, 0); });
+  EXPECT_EQ(count_refusals_with_slow_disk({400ms, 400ms}), 0);
+}
+
+TEST_F(SlowSignerTest, VerySlowDiskCausesNoRefusalAtAHigherRate) {
+  cluster.stop_load();
+  cluster.start_load({.transactions_per_second = 500});
+  const uint64_t refusal_count = count_refusals_with_slow_disk({900ms, 1100ms});
+  expect_known_failure("admission paces a lane until it has seen three slow syncs",
+                       [&] { EXPECT_EQ(refusal_count, 0); });
 }
 
 }  // namespace
