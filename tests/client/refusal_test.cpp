@@ -56,6 +56,23 @@ TEST(ClientRefusals, ReportsAnUnknownOutcomeIfTheTokenEndsAfterAnAttempt) {
   EXPECT_EQ(client.submit_and_wait(client.make_transfer({.nonce = 1})).status, SubmissionStatus::rejected);
 }
 
+// A producer also sends these refusals for a transaction that it has accepted or forwarded.
+TEST(ClientRefusals, ReportsAnUnknownOutcomeIfTheTokenEndsAfterARetryableRefusal) {
+  using enum RefusalReason;
+  for (const RefusalReason reason : {not_ready, overloaded, awaiting_finality, nonce_ranges_full, pruned}) {
+    SimulatedClient client;
+    for (ProducerBehavior& behavior : client.behaviors) {
+      behavior.find_refusal = [reason, &client](const Transaction&) {
+        const auto& counts = client.get_core().get_statistics().refusal_counts;
+        return std::optional(counts.at(static_cast<size_t>(reason)) == 0 ? reason : unauthenticated);
+      };
+    }
+    const SubmissionResult result = client.submit_and_wait(client.make_transfer({}));
+    EXPECT_EQ(result.status, SubmissionStatus::timed_out) << get_refusal_name(reason);
+    EXPECT_EQ(result.refusal, unauthenticated);
+  }
+}
+
 TEST(ClientRefusals, DoesNotLetOneProducerConfirmItsOwnRefusal) {
   SimulatedClient client({.submission_timeout = 5s});
   client.behaviors[0].find_refusal = make_constant_refusal(RefusalReason::expired);

@@ -30,6 +30,8 @@ struct SubmissionEntry {
   bool is_resent = false;
   /// True once an attempt was abandoned without an answer, so that a receipt may be due to either attempt.
   bool has_abandoned_attempt = false;
+  /// True after a refusal that a node also sends for a transaction which it has accepted.
+  bool has_retryable_refusal = false;
   /// The executed height that the producers had reported when the latest attempt was sent.
   Height height_at_send = 0;
   std::optional<RefusalReason> refusal;

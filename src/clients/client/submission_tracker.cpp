@@ -143,6 +143,9 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
   entry.refusal = refusal.reason;
   // Its token registry may be behind that of the others.
   if (refusal.reason == RefusalReason::unauthenticated) dependencies_.pool.penalize(*entry.producer_index);
+  if (!is_retryable(refusal.reason) || requires_account_change(refusal.reason))
+    return finish_if_confirmed(entry, SubmissionStatus::rejected);
+  entry.has_retryable_refusal = true;
   const Duration requested_delay = std::max<Duration>(refusal.retry_after_ms * 1ms, client_tick_interval);
 
   if (refusal.reason == RefusalReason::nonce_ranges_full || refusal.reason == RefusalReason::awaiting_finality) {
@@ -154,7 +157,7 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
     // It is no sign of congestion. Without an archive, only another producer that keeps more can answer.
     const bool has_archive = !dependencies_.pool.list_healthy_archives().empty();
     sender_.delay_entry(entry, has_archive ? client_tick_interval : dependencies_.settings.attempt_timeout);
-  } else if (is_retryable(refusal.reason) && !requires_account_change(refusal.reason)) {
+  } else {
     const Duration delay = std::min(requested_delay, dependencies_.settings.query_timeout);
     if (refusal.reason == RefusalReason::overloaded) {
       sender_.handle_overload(entry, delay);
@@ -163,8 +166,6 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
       entry.leaves_domain = refusal.reason == RefusalReason::not_ready;
     }
     sender_.enqueue_entry(entry);
-  } else {
-    finish_if_confirmed(entry, SubmissionStatus::rejected);
   }
 }
 
@@ -173,8 +174,8 @@ void SubmissionTracker::finish_if_confirmed(SubmissionEntry& entry, SubmissionSt
       status == SubmissionStatus::rejected ? entry.rejecting_producer : entry.untrusted_receipt_producer;
   if (first_producer || dependencies_.pool.get_indexes().size() == 1) {
     // A refusal of the token says nothing about an attempt that a producer accepted while the token was valid.
-    const bool may_execute = status == SubmissionStatus::rejected && entry.has_abandoned_attempt &&
-                             entry.refusal == RefusalReason::unauthenticated;
+    const bool may_execute = status == SubmissionStatus::rejected && entry.refusal == RefusalReason::unauthenticated &&
+                             (entry.has_abandoned_attempt || entry.has_retryable_refusal);
     finish_entry(entry, may_execute ? SubmissionStatus::timed_out : status);
   } else {
     // No later attempt goes to this producer, so the next such claim is an independent one.
