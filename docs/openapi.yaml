@@ -1231,7 +1231,7 @@ components:
         code: {$ref: "#/components/schemas/Currency"}
         decimal_count: {type: integer, minimum: 0, maximum: 18}
     RoleAssignment:
-      description: Only an issuer has a currency.
+      description: Only an issuer has a currency. A role of the id 4294967295 means that payments are suspended.
       type: object
       required: [role, account_id]
       additionalProperties: false

@@ -16,6 +16,9 @@ export interface FinalRegistry {
   proof: RegistryProof;
 }
 
+/** No account has this id. The registry gives it a role while payments are suspended. */
+const paymentSuspensionId = 2 ** 32 - 1;
+
 /** Also tells `chain` the decimal counts of the added currencies. */
 export async function verifyRegistryProof(
   chain: ChainVerifier,
@@ -36,7 +39,7 @@ export async function verifyRegistryProof(
   return {
     height: Number(header.height),
     currencies,
-    roles: registry.roles,
+    roles: registry.roles.filter(({ account_id: accountId }) => accountId !== paymentSuspensionId),
     generations: registry.generations ?? [],
     proof,
   };

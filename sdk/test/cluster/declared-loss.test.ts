@@ -83,3 +83,16 @@ void test("blocks between the draft and the start of a generation that resumes o
   assert.equal(await getResultCode(client.confirmReceipt(receipt)), "applied");
   assert.equal((await readStream(client, { account })).at(-1)?.height, height);
 });
+
+void test("suspended payments add no role to the registry", async () => {
+  await cluster.runCommand("registry", "apply", "--add-compliance-authority", "8");
+  await cluster.runCommand("cluster", "recover", "--declare-loss");
+  await cluster.waitForProducers();
+  const { roles, proof } = await cluster.createClient().getRegistry();
+  assert.equal(proof.proof.registry.roles.length, 2);
+  assert.deepEqual(
+    roles.map(({ account_id: accountId }) => accountId),
+    [8],
+  );
+  await cluster.runCommand("registry", "apply", "--resume-payments");
+});

@@ -51,8 +51,9 @@ Result<AccountId> find_role_holder(const WalletConnection& connection, const Ope
     Result<RegistryAnswer> answer = connection.client->prove_registry();
     PROOFLEDGER_RETURN_IF_ERROR(answer);
     std::vector<RoleAssignment>& holders = answer->proof.registry.roles;
-    std::erase_if(holders,
-                  [&](const RoleAssignment& holder) { return holder.role != role || holder.currency != currency; });
+    std::erase_if(holders, [&](const RoleAssignment& holder) {
+      return holder.role != role || holder.currency != currency || holder == payment_suspension;
+    });
     // A nonce belongs to one sender, so a repeated command must not pick another. The genesis has no roles, so the
     // second registry change is the first that can revoke one.
     if (options.nonce && answer->proof.registry.sequence > 1) {
