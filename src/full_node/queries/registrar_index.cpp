@@ -63,7 +63,8 @@ std::optional<QueryError> RegistrarIndex::find_uncertainty(const RegistrarScope&
     return tracker.read_error.value_or(make_retryable_error(
         "not_ready", "the node is reading which accounts registrar {} has opened", scope.account_id));
   }
-  if (!account_id || executor.find_finalized_key(*account_id)) return std::nullopt;
+  // That count includes the placeholders of a restore, which no block opens.
+  if (!account_id || *account_id < executor.get_finalized_account_count()) return std::nullopt;
   return make_retryable_error("not_ready", "account {} is not opened at this node's finalized height {}", *account_id,
                               executor.get_finalized_height());
 }

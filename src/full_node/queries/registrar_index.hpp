@@ -15,7 +15,7 @@ class RegistrarIndex {
   /// Starts to follow `scope` if it is new.
   std::shared_ptr<const OpenedAccounts> track_scope(const RegistrarScope& scope);
   /// Returns an error while the accounts of the tracked `scope` may lack one of the finalized state, or if that state
-  /// lacks `account_id`, which another node may know as opened.
+  /// ends before `account_id`, which another node may know as opened.
   std::optional<QueryError> find_uncertainty(const RegistrarScope& scope, std::optional<AccountId> account_id) const;
 
   void add_final_block(const CommittedBlock& block);
