@@ -44,5 +44,43 @@ TEST(BlockWriterTest, WaitForSpaceRetainsNoBlockOfAReplacedTree) {
   EXPECT_TRUE(store->read_block(next_block->block->get_key()));
 }
 
+TEST(BlockWriterTest, DroppedBlocksWaitForTheChainAndAreNotWrittenOnceItIsFinal) {
+  const TestChain chain;
+  const Hash& chain_id = chain.get_context().chain_id;
+  Simulator simulator(1);
+  auto& host = simulator.add_host(make_producer_id(0));
+  Runtime& runtime = host.start_runtime();
+  const SigningKey key = chain.get_signing_key(make_producer_id(0));
+  PeerTable peers(runtime, 4, 0);
+  const HolderContext context{runtime, chain.get_shared_context(), 0, key, peers, [] {}};
+  BlockTree tree({0, chain_id});
+  const auto store = BlockStore::open(runtime.file_system, "/blocks", chain_id, 16).value();
+  BlockWriter writer(context, *store, tree);
+  host.settings.adjust_job_duration = [](std::string_view, Duration) { return Duration(1s); };
+  const auto append_block = [&](const BlockKey& parent, uint64_t timestamp_ms) {
+    const OrderedBlockPtr block = create_block(parent, timestamp_ms, {});
+    writer.store_block(block);
+    tree.select_tip(block->block->get_key());
+    return block->block->get_key();
+  };
+  const BlockKey first_key = append_block(tree.get_tip(), 1);
+  const BlockKey dropped_key = append_block(first_key, 2);
+  const BlockKey last_dropped_key = append_block(dropped_key, 3);
+  const BlockKey second_key = append_block(first_key, 4);
+  const BlockKey third_key = append_block(second_key, 5);
+
+  simulator.run_for(2500ms);
+  EXPECT_EQ(tree.get_durable_height(), third_key.height);
+  EXPECT_FALSE(tree.find_entry(dropped_key)->is_durable);
+  EXPECT_GE(writer.get_delay(), 2s);
+
+  for (const BlockKey& final_key : {first_key, second_key, third_key}) tree.append_final(final_key);
+  tree.advance_root(third_key.height);
+  simulator.run_for(10s);
+  EXPECT_TRUE(store->read_block(dropped_key));
+  EXPECT_FALSE(store->read_block(last_dropped_key));
+  EXPECT_EQ(writer.get_delay(), 0s);
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -11,6 +11,8 @@ constexpr size_t repaired_transaction_count_target = 16384;
 constexpr uint64_t reserved_size = uint64_t{64} << 20;
 constexpr uint64_t estimated_transaction_size = 160;
 constexpr Duration space_check_interval = 100ms;
+/// A commit's delay counts for as long again and this much, which covers the vote rounds that waited for it.
+constexpr Duration delay_retention = 1s;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ void BlockWriter::store_block(OrderedBlockPtr block) {
   record_trace_event("batches_received", block->block->descriptor.height);
   fork_meter_.record_stored(*block);
   tree_.add_data(block);
-  waiting_blocks_.push_back(std::move(block));
+  waiting_blocks_.push_back({std::move(block), context_.get_time()});
   if (!is_writing_) write_waiting_blocks();
 }
 
@@ -28,17 +30,54 @@ void BlockWriter::store_repaired_block(OrderedBlockPtr block, Callback on_durabl
   if (!is_writing_) write_waiting_blocks();
 }
 
+Duration BlockWriter::get_delay() const {
+  const TimePoint now = context_.get_time();
+  return std::max<Duration>(now - oldest_arrival_time_.value_or(now),
+                            now < recent_delay_expiry_time_ ? recent_delay_ : 0s);
+}
+
+void BlockWriter::record_delay() {
+  const TimePoint now = context_.get_time();
+  const Duration delay = now - std::exchange(oldest_arrival_time_, std::nullopt).value_or(now);
+  if (delay < get_delay()) return;
+  recent_delay_ = delay;
+  recent_delay_expiry_time_ = now + delay + delay_retention;
+}
+
+std::vector<OrderedBlockPtr> BlockWriter::take_next_blocks() {
+  // The tree forgets a fork once the chain has finalized past it, and all blocks when a snapshot is loaded.
+  std::erase_if(waiting_blocks_, [this](const WaitingBlock& waiting) {
+    return tree_.find_entry(waiting.block->block->get_key()) == nullptr;
+  });
+  auto end = std::ranges::stable_partition(waiting_blocks_, [this](const WaitingBlock& waiting) {
+               return tree_.is_on_chain(waiting.block->block->get_key());
+             }).begin();
+  if (end != waiting_blocks_.begin()) {
+    oldest_arrival_time_ = waiting_blocks_.front().arrival_time;
+  } else if (!waiting_blocks_.empty()) {
+    ++end;
+  }
+  std::vector<OrderedBlockPtr> blocks;
+  for (WaitingBlock& waiting : std::ranges::subrange(waiting_blocks_.begin(), end))
+    blocks.push_back(std::move(waiting.block));
+  waiting_blocks_.erase(waiting_blocks_.begin(), end);
+  return blocks;
+}
+
 void BlockWriter::write_waiting_blocks() {
+  std::vector<OrderedBlockPtr> blocks = take_next_blocks();
   std::vector<Callback> callbacks;
   for (size_t count = 0; count < repaired_transaction_count_target && !waiting_repairs_.empty();) {
     auto& [block, on_durable] = waiting_repairs_.front();
     count += block->weight;
-    waiting_blocks_.push_back(std::move(block));
+    blocks.push_back(std::move(block));
     callbacks.push_back(std::move(on_durable));
     waiting_repairs_.pop_front();
   }
-  is_writing_ = !waiting_blocks_.empty();
-  if (is_writing_) commit_blocks(std::exchange(waiting_blocks_, {}), std::move(callbacks));
+  is_writing_ = !blocks.empty();
+  if (!is_writing_) return;
+  if (!oldest_arrival_time_) oldest_arrival_time_ = context_.get_time();
+  commit_blocks(std::move(blocks), std::move(callbacks));
 }
 
 size_t BlockWriter::count_fitting_blocks(std::span<const OrderedBlockPtr> blocks) const {
@@ -63,6 +102,7 @@ void BlockWriter::commit_blocks(std::vector<OrderedBlockPtr> blocks, std::vector
       record_trace_event("block_synced", block->block->descriptor.height);
       tree_.mark_durable(block->block->get_key());
     }
+    record_delay();
     if (count == blocks.size()) {
       is_waiting_for_space_ = false;
       for (const Callback& on_durable : callbacks) on_durable();
@@ -74,8 +114,8 @@ void BlockWriter::commit_blocks(std::vector<OrderedBlockPtr> blocks, std::vector
                                     reserved_directory_.string());
     }
     // A loaded snapshot replaces the tree, and the fetcher refills it. Without this, the queue would have no bound.
-    std::erase_if(waiting_blocks_, [this](const OrderedBlockPtr& block) {
-      return tree_.find_entry(block->block->get_key()) == nullptr;
+    std::erase_if(waiting_blocks_, [this](const WaitingBlock& waiting) {
+      return tree_.find_entry(waiting.block->block->get_key()) == nullptr;
     });
     context_.request_update();
     const std::vector remaining_blocks(blocks.begin() + static_cast<ptrdiff_t>(count), blocks.end());

@@ -27,8 +27,18 @@ class BlockWriter {
   /// store_block() records its blocks there.
   ForkMeter& get_fork_meter() { return fork_meter_; }
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
+  /// Returns how long the running commit's blocks have waited for the disk, or a recent commit's if that is longer.
+  Duration get_delay() const;
 
  private:
+  struct WaitingBlock {
+    OrderedBlockPtr block;
+    TimePoint arrival_time;
+  };
+
+  /// Removes the blocks of the next commit from waiting_blocks_. Other forks wait until the chain is on disk.
+  std::vector<OrderedBlockPtr> take_next_blocks();
+  void record_delay();
   void write_waiting_blocks();
   void commit_blocks(std::vector<OrderedBlockPtr> blocks, std::vector<Callback> callbacks);
   /// Returns how many of the first `blocks` leave the reserve free. Blocking.
@@ -39,7 +49,11 @@ class BlockWriter {
   BlockTree& tree_;
   const std::filesystem::path reserved_directory_;
   JobQueue& queue_;
-  std::vector<OrderedBlockPtr> waiting_blocks_;
+  std::vector<WaitingBlock> waiting_blocks_;
+  /// Of the oldest block of the chain in the running commit, or the commit's start if it has none.
+  std::optional<TimePoint> oldest_arrival_time_;
+  Duration recent_delay_{};
+  TimePoint recent_delay_expiry_time_;
   std::deque<std::pair<OrderedBlockPtr, Callback>> waiting_repairs_;
   ForkMeter fork_meter_;
   bool is_writing_ = false;

@@ -54,6 +54,8 @@ class ConsensusHost {
   virtual bool is_selecting_tail() const { return false; }
   /// Returns true while proofs are on their way for the inherited blocks on this producer's chain.
   virtual bool is_proving_inherited_blocks() const = 0;
+  /// Returns how long blocks wait for this holder's own disk. No other leader would finalize them sooner.
+  virtual Duration get_disk_delay() { return {}; }
   /// Called when a view certificate covers this process's restart challenge. The holder must then attest: after a power
   /// loss, no finality certificate forms before the locked blocks have custody again.
   virtual void on_challenge_joined() = 0;

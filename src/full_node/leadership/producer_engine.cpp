@@ -391,6 +391,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void monitor_progress() {
     const TimePoint now = context_.get_time();
     waiting_since_ = stall_detector_.measure_stall(follower_, host_, now);
+    if (waiting_since_) *waiting_since_ += 2 * host_.get_disk_delay();
     const Duration timeout =
         std::max(context_.settings.leader_timeout / proposal_timeout_divisor,
                  commit_duration_factor * commit_duration_) +

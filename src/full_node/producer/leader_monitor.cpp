@@ -63,7 +63,8 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   if (is_data_overdue_) return "no holder delivers the data of its block";
   if (are_chains_split) return "the holders have synced its blocks, but attest no common one";
   if (lease_wait > message_timeout) return "it leaves provers idle while a block has no lease";
-  if (custody_wait > custody_timeout + transfer_duration_) return "its blocks get no custody certificate";
+  if (custody_wait > custody_timeout + transfer_duration_ + 2 * context_.writer.get_delay())
+    return "its blocks get no custody certificate";
   if (is_any_lane_stalled) return "it does not order a lane";
   const Duration block_interval_max = std::max(context_.settings.idle_block_interval, context_.get_block_interval());
   if (block_wait > ordering_timeout + (leader_head ? block_interval_max : 0s)) return "it orders no blocks";

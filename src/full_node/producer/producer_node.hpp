@@ -44,6 +44,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Repli
   void set_locked_blocks(std::vector<BlockKey> blocks) override;
   bool is_selecting_tail() const override;
   bool is_proving_inherited_blocks() const override;
+  Duration get_disk_delay() override { return replica_.get_writer().get_delay(); }
   void on_challenge_joined() override;
   void on_recovery_adopted(const SignedRecovery& recovery) override { sequencer_.get_fence().adopt_recovery(recovery); }
   void adopt_generation_start(const StartGeneration& operation) override;

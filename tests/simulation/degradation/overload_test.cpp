@@ -114,6 +114,22 @@ class OverloadScenario {
     return measure_overload();
   }
 
+  /// Two seconds into the overload, every disk writes something else for `stall_duration`, as in a flush of the index.
+  OverloadFigures stall_saturated_disks(Duration stall_duration) {
+    default_overload_duration = 12s;
+    on_overload_start = [=, this] {
+      const TimePoint start_time = cluster->get_simulator().get_time() + 2s;
+      for (SimulatedHost* host : producers) {
+        host->settings.adjust_job_duration = [=, this](std::string_view queue_name, Duration duration) {
+          const TimePoint now = cluster->get_simulator().get_time();
+          const bool is_stalled = queue_name == "block-write" && now >= start_time;
+          return duration + (is_stalled ? std::max<Duration>(start_time + stall_duration - now, 0s) : 0s);
+        };
+      }
+    };
+    return saturate_disks();
+  }
+
   /// Two-thirds of the producers commit at least `capacity`. Their rates differ by `step_percent` from one to the next.
   OverloadFigures saturate_commit_threads(uint32_t step_percent) {
     start_cluster();
@@ -197,7 +213,7 @@ class OverloadScenario {
 
   /// The rates of receipts are differences of count_receipts() with `averaging_duration`.
   OverloadFigures measure_overload(Duration averaging_duration = 0s) {
-    const Duration duration = find_overload_duration().value_or(6s);
+    const Duration duration = find_overload_duration().value_or(default_overload_duration);
     const Simulator& simulator = cluster->get_simulator();
     const std::vector<TimedTransfer>& transfers = cluster->get_load().get_transfers();
     run_load(capacity / 10, 2s);
@@ -209,6 +225,7 @@ class OverloadScenario {
       if (get_resource_size)
         cluster->get_simulator().schedule(delay, [&] { resource_sizes.push_back(get_resource_size()); });
     }
+    if (on_overload_start) on_overload_start();
     run_load(2 * capacity, duration);
     const auto is_excess = [&](const auto& transfer) {
       return transfer.submit_time < end_time && !transfer.receipt_time;
@@ -261,6 +278,8 @@ class OverloadScenario {
   }
 
   std::function<uint64_t()> get_resource_size;
+  Duration default_overload_duration = 6s;
+  Callback on_overload_start;
   uint64_t resource_bytes_per_second = 0;
   uint64_t sent_batch_size = 0;
   uint64_t seed_offset;
@@ -324,6 +343,14 @@ TEST(OverloadTest, DisksAreTheLimit) {
   const bool meets_goals = do_all_seeds_meet_goals(&OverloadScenario::saturate_disks, figures);
   expect_known_failure("an overload of the disks misses a latency goal with some seeds",
                        [&] { EXPECT_TRUE(meets_goals); });
+}
+
+// The stall takes 26% of the measured time.
+TEST(OverloadTest, StallOfAllSaturatedDisksReplacesNoLeader) {
+  const OverloadFigures figures = OverloadScenario().stall_saturated_disks(3s);
+  EXPECT_EQ(figures.view_change_count, 0);
+  EXPECT_GE(figures.goodput, capacity * 68 / 100);
+  EXPECT_GE(figures.drain_goodput, capacity * OverloadLimits().drain_goodput_percent_min / 100);
 }
 
 TEST(OverloadTest, ProtocolThreadsAreTheLimit) {
