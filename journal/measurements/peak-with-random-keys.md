@@ -59,6 +59,15 @@ The run of 300 s by its parts:
 | Finality certificate received | 15 producer | 451 / 877 | 488 / 906 | 514 / 931 | 458.9 | 5.8 | 0.0 | 0.0 | 0.0 | 0.8 | 0.3 | 0.0 | host 9 14% (steal 15%, start +31); host 2 13% (steal 16%, start +67); host 5 11% (steal 10%, start -0) |
 | Released | 16 producer | 494 / 906 | 1680 / 16479 | 5755 / 40974 | 760.4 | 1.0 | 8.6 | 0.0 | 0.0 | 3.5 | 0.0 | 0.0 | host 8 45% (steal 32%, start +187); host 6 32% (steal 33%, start +116); host 9 8% (steal 15%, start +24) |
 
+### One machine, alternating
+
+`bench/key_benchmark.py` with 4 producers, 4 provers, 8 validators, 4 million wallets and 1 µs of proving, on 32 idle cores. Version 0.4 is `3ac82c4a`. Every run's audit passed.
+
+| Load | p99 of 0.3, ms | p99 of 0.4, ms |
+|---|---|---|
+| 150,000 random keys a second for 15 s | 2,998, 5,472 and 4,178, with refusals, at 111,000 to 134,000 a second | 365, 326 and 388, without a refusal, at 148,000 |
+| 350,000 nonces a second for 10 s | 269, 247 and 253 | 236, 334 and 247 |
+
 ## Faults, version 0.4, one run each
 
 | Fault | Keys | Result | Target |
