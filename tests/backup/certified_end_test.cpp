@@ -9,7 +9,6 @@
 #include "net/host.hpp"
 #include "storage/segment_scan.hpp"
 #include "storage/stored_finality.hpp"
-#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_batches.hpp"
 
@@ -112,11 +111,13 @@ TEST_F(CertifiedEndTest, BlockWhoseSyncHasNotEndedIsOmitted) {
 TEST_F(CertifiedEndTest, LaterBlockThatWasStoredBeforeAFinalOneIsRemoved) {
   finalize_blocks(3);
   const BlockLogEnd end = wait_for_final_log_end(source_directory).value();
-  store_blocks(5, 5);
-  store_blocks(4, 4);
-  remove_later_blocks(source_directory, end, 4);
-  const size_t block_count = open_blocks(source_directory)->list_blocks(1).size();
-  expect_known_failure("only a suffix of the log is cut off", [&] { EXPECT_EQ(block_count, 4); });
+  for (const Height height : {6, 4, 7, 5, 8}) store_blocks(height, height);
+  remove_later_blocks(source_directory, end, 5);
+  const std::unique_ptr<BlockStore> copy = open_blocks(source_directory);
+  EXPECT_EQ(copy->list_blocks(1).size(), 5);
+  for (const OrderedBlockPtr& block : std::span(blocks).first(5)) {
+    EXPECT_TRUE(copy->read_block(block->block->get_key())) << block->block->get_key().height;
+  }
 }
 
 TEST_F(CertifiedEndTest, TailIsAwaitedWhileAHeaderPrecedesItsCertificate) {

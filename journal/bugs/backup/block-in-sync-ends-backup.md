@@ -14,5 +14,5 @@ A recovery from such a backup can retire a wallet, or warn with `recipient_uncer
 
 **Cost.** None.
 
-**Still open.** A model tester then found a third cause: a holder can store block N + 1 before block N, and only a suffix of the log is cut off. That left an uncertified block in 6 of 687 backups at a block interval of 1 ms,
-and in none of 353 at the default. No fix was tried. `LaterBlockThatWasStoredBeforeAFinalOneIsRemoved` is expected to fail.
+**A third cause.** A model tester then found that a holder can store block N + 1 before block N, and only a suffix of the log was cut off. That left an uncertified block in 6 of 687 backups at a block interval of 1 ms,
+and in none of 353 at the default. The backup now removes each such block from its copy, and moves the later records down. `LaterBlockThatWasStoredBeforeAFinalOneIsRemoved` failed without that.

@@ -133,20 +133,30 @@ bool has_recent_certificate(const fs::path& data_directory) {
   return !error && std::chrono::abs(fs::file_time_type::clock::now() - write_time) < finality_timeout;
 }
 
-/// Returns the offset of the first of the records that end the file and all satisfy `is_removable`, if there is one.
+/// Removes the records that satisfy `is_removable`, and moves the later ones down. Returns the offset of the first
+/// removed one, if there is one.
 template <typename Predicate>
-std::optional<uint64_t> find_removable_suffix(const fs::path& path, const Predicate& is_removable) {
-  std::optional<uint64_t> offset;
-  visit_records(path, [&](const Record& record) {
-    offset = is_removable(record) ? std::optional(offset.value_or(record.offset)) : std::nullopt;
-  });
-  return offset;
-}
-
-void truncate_file(const fs::path& path, uint64_t size) {
-  const auto file = get_native_file_system().open_file(path, OpenMode::read_write_create);
-  file->truncate(size);
-  file->sync();
+std::optional<uint64_t> remove_records(const fs::path& path, const Predicate& is_removable) {
+  FileSystem& file_system = get_native_file_system();
+  const auto identity = read_file_identity(*file_system.open_file(path, OpenMode::read_only));
+  if (!identity) return std::nullopt;
+  RecordLog log = RecordLog::open(file_system, path, OpenMode::read_write_create, *identity).value();
+  std::optional<uint64_t> first_offset;
+  uint64_t read_offset = RecordLog::first_record_offset;
+  uint64_t write_offset = 0;
+  while (const auto record = log.find_next_record(read_offset)) {
+    read_offset = record->end_offset;
+    if (is_removable(*record)) {
+      if (!first_offset) first_offset = write_offset = record->offset;
+    } else if (first_offset) {
+      log.write_record(write_offset, record->payload);
+      write_offset += record->end_offset - record->offset;
+    }
+  }
+  if (!first_offset) return std::nullopt;
+  log.truncate(write_offset);
+  log.sync();
+  return first_offset;
 }
 
 }  // namespace
@@ -204,15 +214,17 @@ std::vector<fs::path> remove_later_blocks(const fs::path& data_directory, const 
     }
     const uint64_t size_min = entry == end.file_sizes.end() ? 0 : entry->second;
     if (fs::file_size(path) <= size_min) continue;
-    const auto size = find_removable_suffix(path, [&](const Record& record) {
+    // A holder can store a block before its parent.
+    const auto size = remove_records(path, [&](const Record& record) {
       return record.offset >= size_min && Reader(record.payload).read<BlockRecordPrefix>().key.height > final_height;
     });
     if (!size) continue;
-    truncate_file(changed_paths.emplace_back(path), *size);
-    const auto offset_file_size = find_removable_suffix(offset_path, [&](const Record& record) {
+    changed_paths.push_back(path);
+    // The next open of the segment lists the blocks that have moved.
+    const auto offset_file_size = remove_records(offset_path, [&](const Record& record) {
       return decode<OffsetRecord>(record.payload).value_or(OffsetRecord()).committed_size > *size;
     });
-    if (offset_file_size) truncate_file(changed_paths.emplace_back(offset_path), *offset_file_size);
+    if (offset_file_size) changed_paths.push_back(offset_path);
   }
   return changed_paths;
 }

@@ -25,8 +25,8 @@ std::optional<BlockLogEnd> wait_for_final_log_end(const std::filesystem::path& d
 /// or after a timeout.
 void wait_for_stored_block(const std::filesystem::path& data_directory, Height height);
 
-/// Cuts the blocks above `final_height` off the copy `data_directory`, unless they were stored before `end`. Returns
-/// the files that it has truncated or removed. The source changed them after `end`, so they are no links to older
+/// Removes the blocks above `final_height` from the copy `data_directory`, unless they were stored before `end`.
+/// Returns the files that it has changed or removed. The source changed them after `end`, so they are no links to older
 /// backups.
 std::vector<std::filesystem::path> remove_later_blocks(const std::filesystem::path& data_directory,
                                                        const BlockLogEnd& end, Height final_height);
