@@ -3,7 +3,6 @@
 import shutil
 
 from harness import wait_until
-from known_failure import expect_known_failure
 from restore_case import RestoreTestCase
 
 
@@ -41,14 +40,6 @@ class RepeatedRestoreTest(RestoreTestCase):
             shutil.rmtree(node["data_directory"])
             cluster.run_command("restore", self.get_path("backup"), node=node["name"])
 
-        result = cluster.start_command("cluster", "recover", accept="witnesses_missing",
-                                       survey_seconds=3).wait_for_result()
-        with expect_known_failure("the draft does not know that validators require a generation that no holder has"):
-            self.assertTrue(result["ok"], result)
-
-        cluster.stop()
-        for node in cluster.list_nodes("validator"):
-            shutil.rmtree(node["data_directory"])
         recovery = cluster.run_command("cluster", "recover", accept="witnesses_missing")
         self.assertTrue(recovery["generation"]["suspends_payments"])
         cluster.run_command("registry", "apply", resume_payments=True)

@@ -6,7 +6,11 @@
 
 **Cause.** The validators [require custody of that generation](../../decisions/consensus/custody-generations.md), and no holder has its start any more. Their reports omit the number that they require, so the draft counts them as voting witnesses.
 
-**Open.** No fix was tried: it needs a new field in the reports, which the command must also read from release 0.3. Nothing is paid or reverted meanwhile. The manual now says to empty the validators' directories.
-`--declare-loss` also resumes the chain, but retires no wallet.
+**Fix.** A validator reports that number. If no quorum can form without validators that require a higher one than any holder has, and the holders have ended their replay, the draft counts no witness.
+It then starts a new generation, retires wallets and suspends payments like the first. `--declare-loss` had resumed the chain too, but retired no wallet.
 
-**Test.** `test_recovery_replaces_a_generation_that_only_validators_remember` is expected to fail, and then follows the manual.
+**Test.** `test_recovery_replaces_a_generation_that_only_validators_remember`, which no longer empties the validators' directories.
+
+**Cost.** A flag and 8 bytes in the report of a validator that a generation has named. The reports and files of release 0.3 decode as before.
+
+**What remains.** The first start itself is gone. If its kept blocks became final before the second restore, the second generation does not retire their wallets. That is from reading the code.

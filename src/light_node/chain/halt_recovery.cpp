@@ -18,6 +18,19 @@ void visit_encoded_fields(Block& block, bool is_extended, const Visitor& visit) 
   });
 }
 
+/// Calls `visit` with each field of `state` but the last, and with `flags` instead of `has_record`.
+template <typename State, typename Flags, typename Visitor>
+void visit_unconditional_fields(State& state, Flags& flags, const Visitor& visit) {
+  boost::pfr::for_each_field(state, [&](auto& field) {
+    const void* const address = &field;
+    if (address == &state.has_record) {
+      visit(flags);
+    } else if (address != &state.custody_generation_min) {
+      visit(field);
+    }
+  });
+}
+
 Hash hash_survey(const ChainContext& chain, const Survey& survey) {
   return hash_values(HashDomain("proofledger survey"), chain.chain_id, survey);
 }
@@ -79,6 +92,20 @@ void StoredBlockList::decode_from(Reader& reader) {
     visit_encoded_fields(blocks.emplace_back(), is_extended, [&](auto& field) { reader.read(field); });
   }
   reader.read(account_count);
+}
+
+void ConsensusState::encode_to(Writer& writer) const {
+  const auto flags = static_cast<uint8_t>((has_record ? 1 : 0) | (custody_generation_min != 0 ? 2 : 0));
+  visit_unconditional_fields(*this, flags, [&](const auto& field) { writer.write(field); });
+  if (custody_generation_min != 0) writer.write(custody_generation_min);
+}
+
+void ConsensusState::decode_from(Reader& reader) {
+  uint8_t flags = 0;
+  visit_unconditional_fields(*this, flags, [&](auto& field) { reader.read(field); });
+  has_record = (flags & 1) != 0;
+  custody_generation_min = (flags & 2) != 0 ? reader.read<uint64_t>() : 0;
+  if (flags >> 1 != (custody_generation_min != 0 ? 1 : 0)) reader.fail("the flags of a consensus state are invalid");
 }
 
 Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery) {

@@ -172,6 +172,12 @@ struct ConsensusState {
   /// From the voting record, even if that is a restored copy.
   Rank locked_rank;
   LinkedBlock locked_block;
+  /// It refuses the custody of earlier generations. Release 0.3 does not report it.
+  uint64_t custody_generation_min = 0;
+
+  /// The last field is encoded only if it is not 0, which bit 1 of the byte of `has_record` shows.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 struct StateReport {

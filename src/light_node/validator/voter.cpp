@@ -302,7 +302,8 @@ ConsensusState Voter::get_consensus_state() const {
           .view = rules_.get_record().view,
           .last_vote_view = rules_.get_record().last_vote_rank.view,
           .locked_rank = locks.locked_rank,
-          .locked_block = {get_block_key(locks.locked_block), locks.locked_links}};
+          .locked_block = {get_block_key(locks.locked_block), locks.locked_links},
+          .custody_generation_min = rules_.get_record().custody_generation_min};
 }
 
 void Voter::add_status(NodeStatus& status) const {

@@ -138,8 +138,25 @@ bool are_openings_suspended(const ReportedRecovery& reported) {
   });
 }
 
-bool is_chain_running(const ReportedRecovery& reported) {
-  return reported.chain.is_quorum(sum_voting_stake(reported));
+/// Returns true if no quorum can form without validators that require a generation which no holder has, as after a
+/// second restore of the holders. A holder's replay may still lead to it.
+bool is_required_generation_lost(const ReportedRecovery& reported) {
+  std::optional<uint64_t> highest_number;
+  for (const auto& [report, signature] : reported.reports) {
+    if (report.node.role != NodeRole::producer) continue;
+    const HolderInventory& holder = report.state.holder;
+    if (holder.state_height < report.state.final_height) return false;
+    highest_number = std::max({highest_number.value_or(0), holder.finalized_generation,
+                               holder.pending_start ? holder.pending_start->start.generation.number : 0});
+  }
+  uint64_t other_stake = reported.chain.total_stake;
+  for (const auto& [report, signature] : reported.reports) {
+    if (report.node.role == NodeRole::validator &&
+        report.state.custody_generation_min > highest_number.value_or(UINT64_MAX)) {
+      other_stake -= reported.chain.membership.validators[report.node.index].stake;
+    }
+  }
+  return !reported.chain.is_quorum(other_stake);
 }
 
 /// Returns true if a block without a certificate may be a fork that a lost final block replaced. A quorum of validators
@@ -245,6 +262,8 @@ bool may_retire_final_accounts(const ReportedRecovery& reported) {
 }
 
 uint64_t sum_witness_stake(const ReportedRecovery& reported) {
+  // The records then began at a recovery without witnesses, whose declaration of the loss is gone.
+  if (is_required_generation_lost(reported)) return 0;
   View last_vote_view = 0;
   for (const auto& [report, signature] : reported.reports) {
     if (report.node.role == NodeRole::validator) last_vote_view = std::max(last_vote_view, report.state.last_vote_view);
@@ -258,8 +277,12 @@ uint64_t sum_witness_stake(const ReportedRecovery& reported) {
   return stake;
 }
 
+bool is_chain_running(const ReportedRecovery& reported) {
+  return reported.chain.is_quorum(sum_voting_stake(reported)) && !is_required_generation_lost(reported);
+}
+
 bool are_witnesses_missing(const ReportedRecovery& reported) {
-  return !reported.recovery.process_ids.empty() &&
+  return (!reported.recovery.process_ids.empty() || is_required_generation_lost(reported)) &&
          reported.chain.is_quorum(reported.chain.total_stake - sum_witness_stake(reported));
 }
 

@@ -46,7 +46,10 @@ struct StoredChain {
 /// See the members of RecoveryReview.
 uint64_t sum_voting_stake(const ReportedRecovery& reported);
 uint64_t sum_witness_stake(const ReportedRecovery& reported);
-/// Returns true if the recovery names a process, and the reports do not prove that its lock covers every final block.
+/// Returns true if a quorum of validators can vote without a recovery.
+bool is_chain_running(const ReportedRecovery& reported);
+/// Returns true if the recovery names a process, and the reports do not prove that its lock covers every final block;
+/// or if the holders have lost the generation of such a recovery.
 bool are_witnesses_missing(const ReportedRecovery& reported);
 
 /// Returns true if the generation retires accounts that a holder's certified blocks open, or may open in its replay.

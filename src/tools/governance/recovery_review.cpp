@@ -214,7 +214,7 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
   const ChainContext& chain = *draft.chain;
   // A pending or declared loss needs a recovery although validators vote.
   const bool is_loss_known = draft.generation && !are_witnesses_missing(draft.get_reported());
-  if (chain.is_quorum(review.voting_stake) && !is_loss_known) {
+  if (is_chain_running(draft.get_reported()) && !is_loss_known) {
     review.warnings.push_back({"not_halted", fmt::format("Validators with stake {} of {} can vote without a recovery.",
                                                          review.voting_stake, chain.total_stake)});
   }
