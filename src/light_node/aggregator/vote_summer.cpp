@@ -8,7 +8,8 @@
 namespace proofledger {
 namespace {
 
-constexpr size_t ballot_count_max = 4 * pipeline_depth;
+/// The ballots of about one second, for which the leader samples the votes of each.
+constexpr size_t ballot_count_max = 16 * pipeline_depth;
 /// A collector receives at most one sum in this time for each open ballot, from all aggregators together.
 constexpr Duration leader_sum_interval = 500us;
 /// The votes for a closed ballot go only to the leader, and show it that their validators are online.
