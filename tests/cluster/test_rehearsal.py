@@ -8,6 +8,8 @@ from harness import ClusterTestCase, run_command, wait_until
 REPLACED_HOLDER = "producer-4"
 # The empty blocks that the copy may finalize while it stops.
 IDLE_BLOCK_COUNT_MAX = 20
+# Above the height that the live chain reaches without load during a test.
+COPY_HEIGHT_MIN = 100
 
 
 class RehearsalTest(ClusterTestCase):
@@ -74,4 +76,25 @@ class RehearsalTest(ClusterTestCase):
         wait_until("a live node refuses a certificate",
                    lambda: any("refusing a certificate" in path.read_text() for path in log_files))
         self.copy.kill_node(REPLACED_HOLDER)
+        self.assert_live_chain_is_intact()
+
+    def test_member_with_the_longer_chain_of_the_copy_stops_no_other_node(self):
+        self.start_rehearsal()
+        wait_until("the copy has the longer chain",
+                   lambda: int(self.assert_payment_applies(self.copy)["height"]) > COPY_HEIGHT_MIN)
+        self.copy.stop()
+        self.live.remove_fallback_start_ids()
+        self.live.start()
+        self.assert_payment_applies(self.live)
+        copy_names = [REPLACED_HOLDER, "validator-3"]
+        for name in copy_names:
+            self.live.kill_node(name)
+            self.copy.restart_node(name)
+        log_files = [Path(node["log_file"]) for node in self.live.list_nodes("producer")]
+        wait_until("a live node refuses a certificate",
+                   lambda: any("refusing a certificate" in path.read_text() for path in log_files))
+        self.assert_payment_applies(self.live)
+        for name in copy_names:
+            self.copy.kill_node(name)
+        self.live.restart_node("validator-3")
         self.assert_live_chain_is_intact()

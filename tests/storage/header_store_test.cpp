@@ -317,6 +317,20 @@ TEST_F(HeaderStoreTest, SkippedHeightsAreDamagedUntilRepaired) {
   EXPECT_EQ(count_corrupt_heights(*store), 0);
 }
 
+TEST_F(HeaderStoreTest, RepairRefusesTheHeadersOfAnotherChain) {
+  add_proofs({2, 6, 3});
+  const auto store = open_store(disk);
+  store->append(proofs.at(2));
+  store->append(proofs.at(11));
+  // The heights 3 to 8 are damaged. The forks overlap the next header, or do not link to it or to the previous one.
+  const std::vector<BlockHeader> fork = make_test_headers(headers[1], 8, 7);
+  for (const std::vector<BlockHeader>& other_headers :
+       {make_test_headers(headers[2], 7, 7), make_test_headers(headers[2], 6, 7), {fork[1], fork[2]}}) {
+    EXPECT_EQ(store->repair_headers({other_headers}), 0);
+  }
+  EXPECT_EQ(count_corrupt_heights(*store), 6);
+}
+
 TEST_F(HeaderStoreTest, RepairRestoresFilesThatWereDeletedWhileOpen) {
   add_proofs({4, 2});
   auto store = open_store(disk);

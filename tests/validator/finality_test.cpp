@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "support/known_failure.hpp"
 #include "validator/consensus_cluster.hpp"
 
 namespace proofledger {
@@ -87,14 +86,25 @@ TEST(FinalityTest, LostMessagesDoNotStallFinality) {
   EXPECT_TRUE(cluster.wait_until_final(20s));
 }
 
+QuorumCertificate certify_fork(const ConsensusCluster& cluster, const std::vector<BlockHeader>& fork) {
+  const BlockReference tip = make_reference(fork.back());
+  return cluster.chain.make_quorum_certificate(
+      {.rank = {1, 100}, .tip = tip, .justify_rank = {1, 99}, .justify_tip = tip});
+}
+
+void expect_certificate_refused(ConsensusCluster& cluster) {
+  EXPECT_LT(cluster.get_number(first_validator, "certified_round"), 100);
+  // The next blocks need the vote of that validator.
+  cluster.get_validator_host(1).crash();
+  cluster.add_blocks(10);
+  EXPECT_TRUE(cluster.wait_until_final(20s));
+}
+
 /// Sends a validator the finality certificate of a fork with `height` blocks, and its last header.
 void send_conflicting_certificate(ConsensusCluster& cluster, size_t height) {
   const std::vector<BlockHeader> fork = make_test_headers(cluster.ledger.get_headers()[0], height, 7);
-  const BlockReference tip = make_reference(fork.back());
   Transport& transport = cluster.get_producer_host(0).get_runtime().transport;
-  transport.send(first_validator, Channel::consensus,
-                 encode_consensus_message(cluster.chain.make_quorum_certificate(
-                     {.rank = {1, 100}, .tip = tip, .justify_rank = {1, 99}, .justify_tip = tip})));
+  transport.send(first_validator, Channel::consensus, encode_consensus_message(certify_fork(cluster, fork)));
   cluster.simulator.run_for(20ms);
   transport.send(first_validator, Channel::consensus, encode_consensus_message(HeaderResponse{{fork.back()}}));
   cluster.simulator.run_for(1s);
@@ -105,24 +115,33 @@ TEST(FinalityTest, CertificateThatConflictsWithAFinalHeaderIsRefused) {
   cluster.add_blocks(1);
   ASSERT_TRUE(cluster.wait_until_final(1s));
   send_conflicting_certificate(cluster, 1);
-  EXPECT_LT(cluster.get_number(first_validator, "certified_round"), 100);
-  // The next block needs the vote of that validator.
-  cluster.get_validator_host(1).crash();
-  cluster.add_blocks(1);
-  EXPECT_TRUE(cluster.wait_until_final(20s));
+  expect_certificate_refused(cluster);
 }
 
-TEST(FinalityDeathTest, CertificateOfALongerForkAbortsNoNode) {
-  const auto finalize_conflict = [] {
+TEST(FinalityTest, CertificateOfALongerForkAbortsNoNode) {
+  for (const size_t height : {2, 3, 1000}) {
+    SCOPED_TRACE(height);
     ConsensusCluster cluster;
     cluster.add_blocks(1);
     ASSERT_TRUE(cluster.wait_until_final(1s));
-    send_conflicting_certificate(cluster, 2);
-    std::_Exit(0);
-  };
-  EXPECT_DEATH(finalize_conflict(), "are both final at 1");
-  expect_known_failure("a certificate above the final height aborts the node once its headers show the fork",
-                       [&] { EXPECT_EXIT(finalize_conflict(), testing::ExitedWithCode(0), ""); });
+    send_conflicting_certificate(cluster, height);
+    expect_certificate_refused(cluster);
+  }
+}
+
+TEST(FinalityTest, HolderDoesNotAdoptOrRelayTheCertificateOfAValidatorsFork) {
+  ConsensusCluster cluster;
+  cluster.add_blocks(1);
+  ASSERT_TRUE(cluster.wait_until_final(1s));
+  const QuorumCertificate certificate = certify_fork(cluster, make_test_headers(cluster.ledger.get_headers()[0], 5, 7));
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.get_validator_host(0).get_runtime().transport.send(make_producer_id(index), Channel::consensus,
+                                                               encode_consensus_message(JoinRefusal{1, certificate}));
+  }
+  cluster.simulator.run_for(1s);
+  for (uint32_t index = 0; index < 4; ++index)
+    EXPECT_LT(cluster.get_number(make_producer_id(index), "certified_round"), 100);
+  expect_certificate_refused(cluster);
 }
 
 }  // namespace

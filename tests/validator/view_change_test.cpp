@@ -362,7 +362,9 @@ TEST_F(ViewChangeTest, NewLeaderRetriesWithTheValidatorsLock) {
       [&] { return cluster.get_number(make_validator_id(0), "last_header_height") == 3; }, 200ms));
   ASSERT_EQ(cluster.get_number(make_producer_id(1), "certified_height"), 2);
   cluster.get_producer_host(0).crash();
-  EXPECT_TRUE(cluster.wait_until_final(500ms));
+  // The holders get the header from a validator, and so finalize it before the view starts.
+  cluster.simulator.run_for(490ms);
+  EXPECT_TRUE(cluster.wait_until_final(10ms));
   EXPECT_EQ(cluster.get_producer(3).started_views.back().view, 2);
   EXPECT_EQ(cluster.get_producer(3).started_views.back().base.height, 3);
 }

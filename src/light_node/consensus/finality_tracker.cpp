@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/assert.hpp"
 #include "base/hex.hpp"
 #include "storage/stored_finality.hpp"
 
@@ -50,20 +49,10 @@ Height FinalityTracker::get_target_height() const {
   return std::max(headers_.get_final_header().height, target_ ? target_->vote.justify_tip.height : 0);
 }
 
-bool FinalityTracker::accept_committed_block(const BlockReference& block) {
+HeaderTree::Key FinalityTracker::get_target_key() const {
   const BlockHeader& final_header = headers_.get_final_header();
-  if (block.height > final_header.height) return true;
-  const auto header = store_.read_header(block.height);
-  if (!header || hash_header(*header) == block.header_hash) return true;
-  is_chain_discarded_ = try_discard_chain_();
-  if (!is_chain_discarded_ && context_.get_time() >= next_conflict_log_time_) {
-    next_conflict_log_time_ = context_.get_time() + conflict_log_interval;
-    context_.runtime.logger.error(
-        "refusing a certificate for header {} at height {}, where header {} is final: this node or its peer has a lost "
-        "chain, or that of a copy of the cluster",
-        format_hex(block.header_hash), block.height, format_hex(hash_header(*header)));
-  }
-  return false;
+  const bool has_target = get_target_height() > final_header.height;
+  return HeaderTree::get_key(has_target ? target_->vote.justify_tip : make_reference(final_header));
 }
 
 void FinalityTracker::add_certificate(const QuorumCertificate& certificate) {
@@ -84,8 +73,13 @@ bool FinalityTracker::check_no_conflict(const HeaderTree::Key& final_block) {
   }
   if (!known_hash || *known_hash == final_block.header_hash) return true;
   is_chain_discarded_ = try_discard_chain_();
-  PROOFLEDGER_ASSERT(is_chain_discarded_, "headers {} and {} are both final at {}", format_hex(*known_hash),
-                     format_hex(final_block.header_hash), final_block.height);
+  if (!is_chain_discarded_ && context_.get_time() >= next_conflict_log_time_) {
+    next_conflict_log_time_ = context_.get_time() + conflict_log_interval;
+    context_.runtime.logger.error(
+        "refusing a certificate for header {} at height {}, where header {} is final: this node or its peer has a lost "
+        "chain, or that of a copy of the cluster",
+        format_hex(final_block.header_hash), final_block.height, format_hex(*known_hash));
+  }
   return false;
 }
 
@@ -102,8 +96,7 @@ void FinalityTracker::advance() {
         link, target_key.height - final_height > header_response_count_max || find_fetch_height() != final_height + 1);
     return;
   }
-  if (!check_no_conflict(link)) return;
-  if (target_key.height <= final_height) {
+  if (!check_no_conflict(link) || target_key.height <= final_height) {
     target_.reset();
     return;
   }
@@ -214,10 +207,6 @@ void FinalityTracker::start_fetch(const HeaderTree::Key& key, bool prefers_proof
 }
 
 Status FinalityTracker::handle_response(NodeId sender, const HeaderResponse& response) {
-  if (response.headers.size() > header_response_count_max) {
-    return make_error("header_response_invalid", "response has {} headers, at most {} are allowed",
-                      response.headers.size(), header_response_count_max);
-  }
   if (!fetch_) return {};
   if (response.headers.empty()) {
     if (sender == fetch_->peer)

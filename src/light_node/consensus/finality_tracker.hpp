@@ -8,8 +8,7 @@
 namespace proofledger {
 
 /// Appends what finality certificates finalize to the HeaderStore, fetches missing headers from the upstreams with
-/// failover, and serves headers to others. Aborts if a certificate that it has accepted leads to another header
-/// at a final height, unless the node discards its chain.
+/// failover, and serves headers to others. It appends nothing that conflicts with a final header.
 class FinalityTracker {
  public:
   /// `on_finalized` receives each proof after the store has it. `try_discard_chain` is called at a conflict. If it
@@ -17,9 +16,10 @@ class FinalityTracker {
   FinalityTracker(ConsensusContext& context, HeaderStore& store, HeaderTree& headers,
                   std::function<void(const FinalityProof&)> on_finalized, std::function<bool()> try_discard_chain);
 
-  /// Returns false if `block`, which a verified certificate commits, conflicts with a final header. The certificate is
-  /// then of a lost chain or a copy of the cluster, unless this node's chain is; it discards that if it may.
-  bool accept_committed_block(const BlockReference& block);
+  /// Returns false if `final_block`, which a verified certificate commits, conflicts with a final header. The
+  /// certificate is then of a lost chain or a copy of the cluster, unless this node's chain is; it discards that if it
+  /// may.
+  bool check_no_conflict(const HeaderTree::Key& final_block);
   /// `certificate` must be verified and finalizing.
   void add_certificate(const QuorumCertificate& certificate);
   /// `proof` must be verified.
@@ -39,6 +39,7 @@ class FinalityTracker {
 
   /// Returns the highest height that is known to be final, whether or not its header is here yet.
   Height get_target_height() const;
+  HeaderTree::Key get_target_key() const;
 
  private:
   struct Fetch {
@@ -48,8 +49,6 @@ class FinalityTracker {
     std::optional<HeaderTree::Key> key;
   };
 
-  /// Returns false from the first conflict on, if the node survives it.
-  bool check_no_conflict(const HeaderTree::Key& final_block);
   bool can_append(const FinalityProof& proof) const;
   /// Returns the first height to fetch: the next one, or the start of a recent segment if the node is far behind.
   Height find_fetch_height() const;

@@ -106,6 +106,7 @@ void Follower::remove_peer(NodeId peer) {
   context_.links.remove_peer(peer);
   aggregator_.remove_peer(peer);
   early_proposals_.erase(peer);
+  linker_.remove_peer(peer);
 }
 
 void Follower::run_maintenance() {
@@ -135,8 +136,17 @@ void Follower::restart_challenge_routing() {
   challenge_router_.restart_routing();
 }
 
-void Follower::verify_certificate(const QuorumCertificate& certificate,
+void Follower::verify_certificate(NodeId sender, const QuorumCertificate& certificate,
                                   std::function<void(const QuorumCertificate*)> on_verified) {
+  verify_signature(certificate,
+                   [this, sender, on_verified = std::move(on_verified)](const QuorumCertificate* verified) {
+                     if (verified == nullptr) return on_verified(nullptr);
+                     linker_.add_certificate(sender, *verified, on_verified);
+                   });
+}
+
+void Follower::verify_signature(const QuorumCertificate& certificate,
+                                std::function<void(const QuorumCertificate*)> on_verified) {
   if (certificate.vote.epoch != context_.chain.membership.epoch) {
     on_verified(nullptr);
     return;
@@ -144,14 +154,8 @@ void Follower::verify_certificate(const QuorumCertificate& certificate,
   certificate_verifier_.verify_aggregate(
       hash_vote(context_.chain.chain_id, certificate.vote), certificate.aggregate,
       [this, vote = certificate.vote, on_verified = std::move(on_verified)](const auto& aggregate) {
-        // A lower certificate may commit a block that a later view has replaced, unless it finalizes it.
         const QuorumCertificate verified{vote, aggregate.value_or(AggregateSignature())};
-        const bool must_extend_chain = verified.is_finalizing() || vote.rank > certificates_.get_highest_rank();
-        if (aggregate && (!must_extend_chain || finality_.accept_committed_block(vote.justify_tip))) {
-          on_verified(&verified);
-        } else {
-          on_verified(nullptr);
-        }
+        on_verified(aggregate ? &verified : nullptr);
         update_state();
       });
 }
@@ -160,7 +164,7 @@ void Follower::verify_certificate(const QuorumCertificate& certificate,
 void Follower::verify_certificate_of_any_epoch(const QuorumCertificate& certificate,
                                                std::function<void(const QuorumCertificate*)> on_verified) {
   const Epoch epoch = context_.chain.membership.epoch;
-  if (certificate.vote.epoch == epoch) return verify_certificate(certificate, std::move(on_verified));
+  if (certificate.vote.epoch == epoch) return verify_signature(certificate, std::move(on_verified));
   if (certificate.vote.epoch < epoch) earlier_epochs_.verify_certificate(certificate, std::move(on_verified));
 }
 
@@ -224,7 +228,7 @@ void Follower::adopt_proposal(NodeId source, SignedProposal proposal, const Vote
   forwarder_.note_proposal(vote);
   proposals_.add_entry(entry);
   if (vote.rank > certificates_.get_highest_rank()) aggregator_.open_ballot(entry->digest, source == context_.self);
-  verify_certificate(entry->signed_proposal.proposal.justify, [this, entry](const QuorumCertificate* justify) {
+  verify_certificate(source, entry->signed_proposal.proposal.justify, [this, entry](const QuorumCertificate* justify) {
     if (justify == nullptr) {
       // A certificate with valid signatures is refused only for a conflict with this node's final headers.
       const bool is_signed = certificate_verifier_.is_verified(
@@ -245,7 +249,7 @@ void Follower::adopt_join_request(NodeId source, JoinRequest request) {
   are_relays_bypassed_ = false;
   joins_.add_request(std::move(request), source == context_.self);
   const Hash digest = get_pending_join()->digest;
-  verify_certificate(QuorumCertificate(joins_.get_pending()->request.base),
+  verify_certificate(source, QuorumCertificate(joins_.get_pending()->request.base),
                      [this, digest](const QuorumCertificate* base) {
                        if (base == nullptr) return;
                        adopt_certificate(*base);
@@ -358,6 +362,7 @@ void Follower::update_state() {
   if (is_updating_) return;
   is_updating_ = true;
   while (std::exchange(needs_update_, false)) {
+    linker_.advance();
     restart_.update_recovery(certificates_, headers_, finality_.get_target_height());
     proposals_.advance();
     listener_.on_state_changed();

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "consensus/certificate_forwarder.hpp"
+#include "consensus/certificate_linker.hpp"
 #include "consensus/certificate_verifier.hpp"
 #include "consensus/earlier_epoch_verifier.hpp"
 #include "consensus/header_repairer.hpp"
@@ -28,7 +29,8 @@ class FollowerListener {
   /// Something that the follower's getters return may have changed.
   virtual void on_state_changed() = 0;
   virtual void on_finalized(const FinalityProof& /*proof*/) {}
-  /// Two headers are final at one height. Returns false to abort. It can run in the constructor of the Follower.
+  /// Two headers are final at one height. Returns false to keep the chain. It can run in the constructor of the
+  /// Follower.
   virtual bool try_discard_chain() { return false; }
   /// This node cannot vote for a proposal that the leader of `view` has signed.
   virtual void on_proposal_rejected(View view, const Error& error, RejectionBasis basis) = 0;
@@ -151,6 +153,7 @@ class Follower {
   Status handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_heartbeat);
   Status handle_sync_request(NodeId peer, const SyncRequest& request);
   Status handle_challenge_paths(NodeId peer, const ChallengePaths& paths);
+  Status handle_header_response(NodeId peer, const HeaderResponse& response);
   Status handle_finality_proof(NodeId peer, FinalityProof proof);
   bool is_useful(const Vote& vote) const;
 
@@ -158,7 +161,10 @@ class Follower {
   void adopt_epoch_base();
   void verify_certificate_of_any_epoch(const QuorumCertificate& certificate,
                                        std::function<void(const QuorumCertificate*)> on_verified);
-  void verify_certificate(const QuorumCertificate& certificate,
+  void verify_signature(const QuorumCertificate& certificate,
+                        std::function<void(const QuorumCertificate*)> on_verified);
+  /// Also links `certificate` to the final chain; see CertificateLinker.
+  void verify_certificate(NodeId sender, const QuorumCertificate& certificate,
                           std::function<void(const QuorumCertificate*)> on_verified);
   bool adopt_certificate(const QuorumCertificate& certificate);
   void adopt_view_certificate(NodeId source, const ViewCertificate& certificate);
@@ -180,6 +186,7 @@ class Follower {
   ChallengeRouter challenge_router_;
   RestartTracker restart_{context_, challenge_router_};
   CertificateTracker certificates_{context_};
+  CertificateLinker linker_{{context_, headers_, finality_, certificates_, restart_}};
   LockClaimPool lock_claims_{context_, certificates_};
   LockProofPool lock_proofs_{context_, certificates_};
   CertificateForwarder forwarder_{context_};

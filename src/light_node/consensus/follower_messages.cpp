@@ -70,10 +70,7 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
           [&](SignedHeartbeat& heartbeat) { return is_upstream ? handle_heartbeat(peer, heartbeat) : Status(); },
           [&](ChallengePaths& paths) { return is_upstream ? handle_challenge_paths(peer, paths) : Status(); },
           [&](FinalityProof& proof) { return handle_finality_proof(peer, std::move(proof)); },
-          [&](HeaderResponse& response) {
-            if (!is_upstream) return Status();
-            return finality_.handle_response(peer, response).map([this] { update_state(); });
-          },
+          [&](HeaderResponse& response) { return handle_header_response(peer, response); },
           [&](ProducerStatus& status) {
             return check_sync_state(status.state).and_then([&] { return listener_.on_producer_status(peer, status); });
           },
@@ -118,15 +115,18 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
             return Status();
           },
           [&](HeaderRequest& request) {
-            if (is_downstream && guard_.try_admit(peer)) finality_.serve_headers(peer, request);
+            if (is_downstream ? guard_.try_admit(peer) : is_upstream && guard_.try_admit_repair(peer))
+              finality_.serve_headers(peer, request);
             return Status();
           },
           [&](FinalityRequest& request) {
             if (is_downstream && guard_.try_admit(peer))
               finality_.serve_finality(peer, request, /*skips_damage=*/header_repairer_.is_stalled());
-            if (is_upstream && !is_downstream && peer.role == NodeRole::producer &&
-                request.first_height > headers_.get_pruned_height() && guard_.try_admit_repair(peer)) {
+            if (!is_upstream || is_downstream || !guard_.try_admit_repair(peer)) return Status();
+            if (request.first_height > headers_.get_pruned_height()) {
               finality_.serve_finality(peer, request, /*skips_damage=*/false);
+            } else {
+              context_.send(peer, HeaderResponse());
             }
             return Status();
           }},
@@ -185,7 +185,7 @@ bool Follower::is_useful(const Vote& vote) const {
 
 Status Follower::handle_certificate(NodeId peer, const QuorumCertificate& certificate) {
   if (!is_useful(certificate.vote) || !guard_.try_admit(peer)) return {};
-  verify_certificate(certificate, [this, peer](const QuorumCertificate* verified) {
+  verify_certificate(peer, certificate, [this, peer](const QuorumCertificate* verified) {
     if (verified == nullptr) {
       guard_.ban_peer(peer);
     } else if (adopt_certificate(*verified) || verified->vote.challenge_root != Hash{}) {
@@ -225,7 +225,7 @@ Status Follower::handle_join_refusal(NodeId peer, const JoinRefusal& refusal) {
 // The report goes to all producers, because it may come too late for the current leader.
 Status Follower::handle_lock_report(NodeId peer, const LockReport& report) {
   if (!certificates_.is_previous_rank(report.lock.vote.rank) || !guard_.try_admit(peer)) return {};
-  verify_certificate(report.lock, [this, peer](const QuorumCertificate* verified) {
+  verify_certificate(peer, report.lock, [this, peer](const QuorumCertificate* verified) {
     if (verified == nullptr) return guard_.ban_peer(peer);
     adopt_certificate(*verified);
     if (peer.role == NodeRole::producer || context_.get_time() < next_lock_report_time_) return;
@@ -245,7 +245,7 @@ Status Follower::handle_lock_claim(NodeId peer, const LockClaim& claim) {
 Status Follower::handle_lock_proof(NodeId peer, const LockProof& proof) {
   if (!lock_proofs_.is_new(proof) || !guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_lock_proof(context_.chain, proof));
-  verify_certificate(proof.justify, [this, peer, proof](const QuorumCertificate* verified) {
+  verify_certificate(peer, proof.justify, [this, peer, proof](const QuorumCertificate* verified) {
     if (verified == nullptr) return guard_.ban_peer(peer);
     adopt_certificate(*verified);
     lock_proofs_.add_proof({*verified, proof.block, proof.attestations, proof.generation});
@@ -386,21 +386,33 @@ Status Follower::handle_challenge_paths(NodeId peer, const ChallengePaths& paths
   return {};
 }
 
+Status Follower::handle_header_response(NodeId peer, const HeaderResponse& response) {
+  if (response.headers.size() > header_response_count_max) {
+    return make_error("header_response_invalid", "response has {} headers, at most {} are allowed",
+                      response.headers.size(), header_response_count_max);
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(linker_.handle_response(peer, response));
+  if (context_.links.is_upstream(peer)) PROOFLEDGER_RETURN_IF_ERROR(finality_.handle_response(peer, response));
+  update_state();
+  return {};
+}
+
 Status Follower::handle_finality_proof(NodeId peer, FinalityProof proof) {
   const bool is_repair = header_repairer_.is_expected(peer, proof);
-  if (!(is_repair || finality_.is_expected(peer, proof)) || !guard_.try_admit(peer)) return {};
+  const bool is_fetched = finality_.is_expected(peer, proof);
+  const bool is_link = linker_.is_expected(peer, proof);
+  if (!(is_repair || is_fetched || is_link) || !guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(proof));
   const auto shared_proof = std::make_shared<FinalityProof>(std::move(proof));
-  verify_certificate_of_any_epoch(shared_proof->certificate,
-                                  [this, peer, shared_proof, is_repair](const QuorumCertificate* verified) {
-                                    if (verified == nullptr) {
-                                      guard_.ban_peer(peer);
-                                      return;
-                                    }
-                                    shared_proof->certificate = *verified;
-                                    if (is_repair) return header_repairer_.add_proof(peer, *shared_proof);
-                                    finality_.add_proof(*shared_proof);
-                                  });
+  verify_certificate_of_any_epoch(shared_proof->certificate, [this, peer, shared_proof, is_repair, is_fetched,
+                                                              is_link](const QuorumCertificate* verified) {
+    if (verified == nullptr) return guard_.ban_peer(peer);
+    shared_proof->certificate = *verified;
+    if (is_link) linker_.add_proof(peer, *shared_proof);
+    if (!finality_.check_no_conflict(HeaderTree::get_key(verified->vote.justify_tip))) return guard_.ban_peer(peer);
+    if (is_repair) return header_repairer_.add_proof(peer, *shared_proof);
+    if (is_fetched) finality_.add_proof(*shared_proof);
+  });
   return {};
 }
 

@@ -220,8 +220,27 @@ class SegmentedHeaderStore final : public HeaderStore {
     return next != damaged_heights_.end() ? *next : *damaged_heights_.begin();
   }
 
+  /// Returns true if an intact header among or next to the heights of `proof` is on another chain.
+  bool has_conflict(const FinalityProof& proof) {
+    const BlockHeader& first_header = proof.headers.front();
+    const Height end_height = first_header.height + proof.headers.size();
+    const Height last_height = std::min(end_height, get_last_header().height);
+    for (Height height = std::max(first_header.height - 1, pruned_height_ + 1); height <= last_height; ++height) {
+      const auto segment = segments_.find_segment(height, "corrupt");
+      if (!segment) continue;
+      const auto record = try_read([&] { return (*segment)->read_header(height); });
+      if (!record) continue;
+      const bool is_linked = height < first_header.height ? hash_header(record->header) == first_header.parent_hash
+                             : height == end_height ? record->header.parent_hash == hash_header(proof.headers.back())
+                                                    : record->header == proof.headers[height - first_header.height];
+      if (!is_linked) return true;
+    }
+    return false;
+  }
+
   size_t repair_headers(const FinalityProof& proof) override {
     std::unique_lock write_lock(write_mutex_);
+    if (has_conflict(proof)) return 0;
     const Height last_height = get_last_header().height;
     std::map<Height, std::shared_ptr<HeaderSegment>> changed_segments;
     size_t repaired_count = 0;
@@ -239,7 +258,6 @@ class SegmentedHeaderStore final : public HeaderStore {
       if (replacement && (replacement->certificate || certificate == nullptr)) continue;
       const auto record = try_read([&] { return (*segment)->read_intact_record(header.height); });
       if (record && !replacement) {
-        PROOFLEDGER_ASSERT(record->header == header, "two different headers are final at height {}", header.height);
         is_last_header_uncertified = certificate != nullptr && !record->has_certificate();
         continue;
       }
