@@ -1,8 +1,9 @@
 #include "membership/bootstrap_dialler.hpp"
 
+#include <gtest/gtest.h>
+
 #include "faults/forwarding_transport.hpp"
 #include "simulator/simulator.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -43,9 +44,9 @@ bool gets_response_within_a_minute(Duration round_trip) {
 }
 
 TEST(BootstrapDiallerTest, MemberReachesAnEndpointWithALongRoundTrip) {
-  ASSERT_TRUE(gets_response_within_a_minute(750ms));
-  const bool has_response = gets_response_within_a_minute(1500ms);
-  expect_known_failure("the attempt of a member ends after 3 s", [&] { EXPECT_TRUE(has_response); });
+  for (const Duration round_trip : {750ms, 1500ms, 3000ms}) {
+    EXPECT_TRUE(gets_response_within_a_minute(round_trip)) << round_trip / 1ms;
+  }
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ class BootstrapDialler {
   void note_progress() { progress_time_ = runtime_.scheduler.get_time(); }
   /// Starts or ends an attempt. Call it periodically.
   void update_attempt(bool has_member_link);
-  /// Notes a message of the peer. Without one, the attempt of a node that is no member ends early.
+  /// Notes a message of the peer. Without one, the attempt ends early, and the next one waits longer.
   void note_response();
   /// Makes the next update_attempt() end the current attempt.
   void expire_attempt() {
@@ -31,7 +31,7 @@ class BootstrapDialler {
   std::optional<TimePoint> progress_time_;
   /// Set during an attempt.
   std::optional<TimePoint> attempt_end_;
-  /// Set while the attempt of a node that is no member has no response.
+  /// Set while the attempt has no response.
   std::optional<TimePoint> dial_time_;
   /// Doubles when it expires, and is twice the delay of the last response otherwise.
   Duration response_timeout_;
