@@ -41,6 +41,13 @@ void ForkGuard::abandon_chain(Height height) {
       [this](FinalityProof proof) { marker_.write_value(std::move(proof), [this] { needs_restart_ = true; }); });
 }
 
+void ForkGuard::abandon_unlinkable_chain() {
+  if (std::exchange(is_abandoning_, true)) return;
+  context_.runtime.logger.error("no holder has the headers at height {} and the next: keeping {}, and syncing again",
+                                store_.get_last_header().height, directory_.path.string());
+  marker_.write_value({}, [this] { needs_restart_ = true; });
+}
+
 void ForkGuard::report_to_holder(uint32_t index) const {
   if (!abandoned_proof_) return;
   context_.peers.send(index, Channel::client,

@@ -18,6 +18,8 @@ class ForkGuard {
   /// `proof` is that of a stored hand-over which a later certificate contradicts. The replica may then reach too few
   /// holders for update() to find the conflict.
   void handle_refuted_handover(const FinalityProof& proof);
+  /// Abandons a chain that can be neither continued nor compared with the holders'. It reports no conflict.
+  void abandon_unlinkable_chain();
   /// Sends the proof of the abandoned chain, which the holder compares with its own.
   void report_to_holder(uint32_t index) const;
   /// Returns the proof of the last abandoned chain, while its directory exists.

@@ -156,6 +156,7 @@ void ReplicaNode::handle_tick() {
   replica_.get_fetcher().set_link_delays(links_.get_median_round_trip(), links_.get_median_round_trip());
   chains_.compare_chains();
   fork_guard_.update();
+  if (headers_.is_chain_unlinkable()) fork_guard_.abandon_unlinkable_chain();
   forwarder_.update();
   const std::optional<FinalityProof>& abandoned_proof = fork_guard_.get_abandoned_proof();
   if (abandoned_proof && queries_.is_ready() && !std::exchange(has_checked_abandoned_proof_, true)) {

@@ -10,6 +10,10 @@ constexpr uint32_t timeout_doubling_count_max = 4;
 constexpr uint32_t repair_attempt_count_max = 6;
 /// After this many attempts, which take about 11 s, the next header counts as lost.
 constexpr uint32_t extension_attempt_count_max = 12;
+/// After this many attempts, which take about 2 s, the holders are asked for the hash of the last header once a second.
+constexpr uint32_t comparison_attempt_count = 6;
+/// They may repair that header meanwhile.
+constexpr Duration unnamed_header_timeout = 10s;
 
 }  // namespace
 
@@ -34,14 +38,23 @@ void HeaderFollower::update() {
 }
 
 std::optional<Height> HeaderFollower::find_skip_height() {
-  if (extension_.is_storing || extension_.attempts.count <= extension_attempt_count_max) return std::nullopt;
+  const std::optional<TimePoint> unnamed_time = std::exchange(unnamed_time_, std::nullopt);
+  if (extension_.is_storing || extension_.attempts.count <= comparison_attempt_count) return std::nullopt;
   const Height released_height = dependencies_.chains.find_released_height().value_or(0);
   if (released_height <= extension_.first_height) return std::nullopt;
   const Height height = store_.get_segment_start(released_height);
   if (height <= extension_.first_height) return std::nullopt;
   // No link will show that the stored headers belong to the holders' chain.
-  if (appended_height_ != 0 && !dependencies_.chains.confirm_header(store_.get_last_header())) return std::nullopt;
-  return height;
+  if (appended_height_ == 0 || dependencies_.chains.confirm_header(store_.get_last_header())) {
+    return extension_.attempts.count > extension_attempt_count_max ? std::optional(height) : std::nullopt;
+  }
+  if (dependencies_.chains.is_header_unnamed(appended_height_))
+    unnamed_time_ = unnamed_time.value_or(context_.get_time());
+  return std::nullopt;
+}
+
+bool HeaderFollower::is_chain_unlinkable() const {
+  return unnamed_time_ && context_.get_time() >= *unnamed_time_ + unnamed_header_timeout;
 }
 
 void HeaderFollower::update_fetch(Fetch& fetch, Height first_height) {

@@ -26,6 +26,8 @@ class HeaderFollower {
   /// Returns the last durable height. The other files of the replica must not get ahead of it, or a power loss would
   /// leave it with blocks that it cannot compare with the holders' chain.
   Height get_synced_height() const { return synced_height_; }
+  /// Returns true if the holders have lost the last stored header and the next, so no hash can link the two chains.
+  bool is_chain_unlinkable() const;
   uint64_t get_rejected_count() const { return rejected_count_; }
 
  private:
@@ -65,6 +67,8 @@ class HeaderFollower {
   std::shared_ptr<const ChainContext> verifying_chain_;
   Height appended_height_ = store_.get_last_header().height;
   Height synced_height_ = appended_height_;
+  /// Since when the next header has been overdue, and the holders have named no hash for the last header.
+  std::optional<TimePoint> unnamed_time_;
   bool is_syncing_ = false;
   uint64_t rejected_count_ = 0;
 };

@@ -76,6 +76,16 @@ bool HolderChains::confirm_header(const BlockHeader& header) {
   return pruned_count > get_faulty_count_max() && 2 * equal_count > unpruned_count;
 }
 
+bool HolderChains::is_header_unnamed(Height height) const {
+  size_t count = 0;
+  for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
+    count += find_released_height(index) > height && context_.peers.is_live(index) &&
+             context_.peers.get_status(index).pruned_height < height &&
+             std::ranges::count(holders_[index].claims, height, &ReleasedHeader::height) == 0;
+  }
+  return count >= compute_answer_quorums(context_.chain->membership).read_count;
+}
+
 bool HolderChains::shares_chain(uint32_t index) const {
   return find_released_height(index) && holders_[index].common_height >= holders_[index].required_height;
 }

@@ -29,6 +29,8 @@ class HolderChains {
   std::optional<Height> find_released_height() const;
   /// Returns true if more holders have released `header` than can be faulty. Otherwise asks those that may have.
   bool confirm_header(const BlockHeader& header);
+  /// Returns true if a read quorum has released a later height than `height`, has not pruned it, and names no hash.
+  bool is_header_unnamed(Height height) const;
   /// Returns true if the holder has released every header that was stored when its link opened, and contradicts no
   /// later one. Only such a holder can show that the stored chain is current.
   bool shares_chain(uint32_t index) const;

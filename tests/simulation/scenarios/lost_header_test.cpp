@@ -499,8 +499,9 @@ TEST_F(RestartWithLostHeadersTest, ReplicaCatchesUpIfNoHolderHasItsLastHeader) {
   replica.start_if_stopped();
   cluster.run_for(30s);
   ASSERT_EQ(replica.get_number("live_source_count"), 4);
-  const bool is_serving = replica.get_status().is_serving();
-  expect_known_failure("a replica skips only if the holders confirm its last header", [&] { EXPECT_TRUE(is_serving); });
+  EXPECT_TRUE(replica.get_status().is_serving());
+  EXPECT_EQ(replica.get_number("abandoned_chains_total"), 1);
+  EXPECT_EQ(replica.get_number("conflict_height"), 0);
 }
 
 TEST_F(RestartWithLostHeadersTest, ReplicaFetchesTheTimestampsAndKeepsItsLinks) {
