@@ -51,10 +51,14 @@ hidden byte is_handover_current, is_disk_consistent, is_progress_possible, is_su
 #define CONFLICTS(node, kind) (kind == FOREIGN && node.final_height > 0 && node.final_height + 1 >= heights[FOREIGN])
 #define IS_FINAL(node, kind) (!IS_SET(NO_OWN_HEADER) && kind == CURRENT && node.final_height >= heights[CURRENT])
 
-/* Validators trust the peers that they dial. The stranger is one only with FOREIGN_UPSTREAM. */
+/* The peers that validators dial. The stranger is one only with FOREIGN_UPSTREAM. */
 #define IS_UPSTREAM \
   (receiver >= RELAY && (sender < HOLDER_COUNT || (sender == RELAY && receiver == SUBSCRIBER) || \
                          (sender == STRANGER && IS_SET(FOREIGN_UPSTREAM)) || IS_SET(NO_DIRECTION_CHECK)))
+/* One upstream suffices if headers link the hand-over to the validator's final one. Its sender can supply them all. */
+#define IS_LINKED(node, kind) (kind == CURRENT || node.final_height == 0 || IS_SET(NO_LINK_CHECK))
+#define COUNT_UPSTREAMS(kind) (COUNT_REPORTS(kind) + (receiver == SUBSCRIBER && nodes[RELAY].handover == kind))
+#define FOLLOWS_UPSTREAM(node, kind) (IS_UPSTREAM && (IS_LINKED(node, kind) || COUNT_UPSTREAMS(kind) >= 2))
 #define IS_RECOVERING(node) (node.is_surveyed && (!node.is_running || IS_SET(NO_RUNNING_CHECK)))
 
 /* Every holder that has the hand-over reports it, which is the adversary's best schedule for an adoption. */
@@ -66,8 +70,8 @@ hidden byte is_handover_current, is_disk_consistent, is_progress_possible, is_su
    IS_EMPTY(nodes[0]) + IS_EMPTY(nodes[1]) + IS_EMPTY(nodes[2]) + COUNT_REPORTS(kind) >= RELEASE_COUNT)
 #define ACCEPTS(node, kind) \
   ((!CONFLICTS(node, kind) || IS_SET(NO_HASH_CHECK)) && \
-   (IS_FINAL(node, kind) || COUNT_REPORTS(kind) > (IS_SET(NO_REPORT_QUORUM) -> 0 : FAULTY_COUNT) || IS_UPSTREAM || \
-    IS_RECOVERING(node) || FOLLOWS_SURVIVOR(node, kind)))
+   (IS_FINAL(node, kind) || COUNT_REPORTS(kind) > (IS_SET(NO_REPORT_QUORUM) -> 0 : FAULTY_COUNT) || \
+    FOLLOWS_UPSTREAM(node, kind) || IS_RECOVERING(node) || FOLLOWS_SURVIVOR(node, kind)))
 
 /* Steps */
 
@@ -144,7 +148,9 @@ inline check_progress() {
 
 active proctype run_adoption() {
   atomic {
-    for (i : 0 .. NODE_COUNT - 1) { nodes[i].is_running = 1 }
+    /* With PAST_FORK, every node has a final header that the other chain lacks. */
+    chain_height = IS_SET(PAST_FORK);
+    for (i : 0 .. NODE_COUNT - 1) { nodes[i].is_running = 1; nodes[i].final_height = (i != PROVER) * chain_height }
     /* HEIGHT_MAX + 2 is beyond what any header can refute. */
     if
     :: heights[FOREIGN] = 1

@@ -10,6 +10,7 @@ from test_voting_records import run_daemon
 from upgrade_case import NEXT_RELEASE, UpgradeTestCase
 
 HOLDER = "producer-0"
+SECOND_HOLDER = "producer-1"
 PROVER = "prover-0"
 REPLICA = "replica-0"
 VALIDATOR = "validator-0"
@@ -52,15 +53,19 @@ class LostChainTest(RestoreTestCase):
         return lost_height
 
     def give_lost_chain_to_validator(self, lost_height):
-        """Leaves only VALIDATOR running, and HOLDER erased."""
-        cluster = self.cluster
-        cluster.run_command("restore", self.get_path("lost-backup"), node=HOLDER)
-        for name in (HOLDER, VALIDATOR):
+        """Leaves only VALIDATOR running, and HOLDER erased. A validator takes a hand-over only from two holders."""
+        cluster, holder_names = self.cluster, (HOLDER, SECOND_HOLDER)
+        shutil.move(self.get_data_directory(SECOND_HOLDER), self.get_path("current-disk"))
+        for name in holder_names:
+            cluster.run_command("restore", self.get_path("lost-backup"), node=name)
+        for name in (*holder_names, VALIDATOR):
             cluster.restart_node(name)
         wait_until(f"{VALIDATOR} has the lost header",
                    lambda: self.fetch_status_number(VALIDATOR, "last_header_height") >= lost_height)
-        cluster.kill_node(HOLDER)
-        shutil.rmtree(self.get_data_directory(HOLDER))
+        for name in holder_names:
+            cluster.kill_node(name)
+            shutil.rmtree(self.get_data_directory(name))
+        shutil.move(self.get_path("current-disk"), self.get_data_directory(SECOND_HOLDER))
 
     def assert_validator_leaves_lost_chain(self, lost_height, stopped_names=()):
         cluster = self.cluster

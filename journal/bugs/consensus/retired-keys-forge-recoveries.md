@@ -18,3 +18,5 @@ Its peer adopts each, and without a confirming quorum restarts five times. With 
 **Remedy.** Remove the lying holder, or sign a recovery in the current epoch, which outranks all of earlier ones. Destroy retired keys.
 
 **Test.** `RecoveryFenceTest.RetiredGovernanceKeysCauseAtMostOneRestart` is expected to fail.
+
+A later analysis, also not built: give all recoveries from before a change of the keys one id. That bounds the restarts, but after each real recovery and change of keys, all holders would have to confirm that id, and would restart without a quorum.

@@ -14,7 +14,7 @@ A hand-over that conflicts by hash with the final headers is rejected. Any other
 | How does a holder report a hash? | By its batch, which every peer of a later epoch sends anyway | A hash in `EpochStatus` would change the link that all releases share |
 | Who counts, if all holders were replaced? | f + 1 holders of any epoch that the candidate leads to, by the key of their bootstrap handshake | Counting addresses lets one holder count twice. A read quorum may need the lagging holder itself. |
 | How does one survivor's epoch reach a draft? | A node that has not been ready takes any hand-over once a survey has reached it | Reporting candidates changes the signed reports, and so the recovery file |
-| Validators | They trust the peers that they dial, and nobody else | f + 1 holders would have to serve each of thousands. Taking it from any peer fails in the model: a relay takes a subscriber's hand-over above its height, and all validators follow. |
+| Validators | They trust the peers that they dial, and nobody else: [two, or one with a link by hash](../../bugs/consensus/validator-follows-one-upstream.md) | f + 1 holders would have to serve each of thousands. Taking it from any peer fails in the model: a relay takes a subscriber's hand-over above its height, and all validators follow. |
 
 ## What failed
 
@@ -35,6 +35,6 @@ The transport's two new operations are in `BootstrapLink`, since only a transpor
 
 ## What remains
 
-The rank check and its refutation stay, because validators still take hand-overs from one upstream and need a way back. So does the replicas' wait for a survey that names their chain.
-The model finds the limits that follow from the rules: a validator's upstream, a survey of restarted nodes, more than f erased holders, and f + 1 holders of another chain. Any holder's key can sign a survey.
+The rank check and its refutation stay, because a replica or an empty validator that has stored a lost hand-over has no hash to compare while the current chain is in that epoch, and a surveyed node takes any hand-over. For that reason replicas also wait for a survey that names their chain.
+The model finds the limits that follow from the rules: the upstream of a validator whose headers end before the fork, a survey of restarted nodes, more than f erased holders, and f + 1 holders of another chain. Any holder's key can sign a survey.
 No node moves a conflicting chain aside by itself, except a replica or a validator that has signed nothing.

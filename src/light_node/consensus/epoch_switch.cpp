@@ -26,6 +26,7 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
                 .is_on_chain = dependencies_.is_on_chain,
                 .list_empty_holders = [this] { return engine_->list_empty_holders(); },
                 .is_trusted_peer = [this](NodeId peer) { return is_trusted_peer(peer); },
+                .is_header_linked = [this](const BlockHeader& header) { return is_header_linked(header); },
                 .on_handover_refuted = dependencies_.on_handover_refuted}) {
   for (Epoch epoch = 0; epoch < tracker_.get_chain()->membership.epoch;) {
     const std::vector<Handover> handovers = dependencies_.store.read_handovers(epoch, handover_batch_size_max);
@@ -45,6 +46,12 @@ QuorumCertificate EpochSwitch::find_highest_certificate() const {
 // Thousands of validators cannot each ask f + 1 holders, so hand-overs pass down the overlay, but never up.
 bool EpochSwitch::is_trusted_peer(NodeId peer) const {
   return dependencies_.role != NodeRole::producer && (peer == bootstrap_peer || dialled_peers_.contains(peer));
+}
+
+bool EpochSwitch::is_header_linked(const BlockHeader& header) const {
+  const HeaderTree& headers = engine_->get_follower().get_headers();
+  const HeaderTree::Key final_key = HeaderTree::get_key(make_reference(headers.get_final_header()));
+  return headers.find_oldest_link(HeaderTree::get_parent_key(header), final_key.height) == final_key;
 }
 
 void EpochSwitch::add_handovers(std::span<const Handover> handovers) {

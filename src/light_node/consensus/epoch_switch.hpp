@@ -85,6 +85,7 @@ class EpochSwitch final : public Node, private Scheduler {
 
   QuorumCertificate find_highest_certificate() const;
   bool is_trusted_peer(NodeId peer) const;
+  bool is_header_linked(const BlockHeader& header) const;
   void add_handovers(std::span<const Handover> handovers);
   void replace_engine_when_idle();
   void connect_to_engine(NodeId peer);

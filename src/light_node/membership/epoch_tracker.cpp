@@ -67,6 +67,7 @@ EpochTracker::EpochTracker(Dependencies dependencies)
     dependencies_.runtime.logger.warn(
         "the stored hand-over of epoch {} is corrupt; the later ones apply once a peer sends it", stored_epoch_);
   }
+  postpone_comparison();
   bootstrap_.update_attempt(false);
   dependencies_.runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
   dependencies_.runtime.scheduler.schedule_periodic(record_scrub_interval, [this] { scrub_handovers(); });
@@ -149,12 +150,14 @@ Status EpochTracker::handle_batch(NodeId peer, std::vector<Handover> handovers) 
     reject_batch(peer, {"handover_invalid", "a hand-over must have exactly 1 header"});
     return {};
   }
-  if (peer.role == NodeRole::producer && chain_->is_member(peer) && chain_->membership.epoch == running_epoch_) {
+  const bool is_reporter = peer.role == NodeRole::producer || (is_member_role(peer.role) && is_trusted_peer(peer));
+  if (is_reporter && chain_->is_member(peer) && chain_->membership.epoch == running_epoch_) {
     candidates_.add_report(peer, chain_->get_identity_key(peer), handovers);
   } else if (peer == bootstrap_peer && bootstrap_link_ != nullptr) {
     if (const auto key = bootstrap_link_->find_bootstrap_key()) candidates_.add_report(peer, *key, handovers);
   }
   state.has_sent_batch = true;
+  if (peer == bootstrap_peer && is_comparing()) compare_handovers(handovers);
   queue_batch(peer, std::move(handovers));
   return {};
 }
@@ -177,11 +180,13 @@ Status EpochTracker::handle_status(NodeId peer, const EpochStatus& status) {
   return {};
 }
 
-// The bootstrap link carries no consensus messages, so a lower status on it requests a corrupt record again.
+// The bootstrap link carries no consensus messages, so a lower status on it requests stored hand-overs again.
 void EpochTracker::send_status(NodeId peer) {
   // No peer of this release runs the stored epoch then, so that status only confirms the hand-over.
   const Epoch own_epoch = release_change_time_ ? stored_epoch_ : running_epoch_;
-  const Epoch epoch = peer == bootstrap_peer ? dependencies_.store.find_damaged_epoch().value_or(own_epoch) : own_epoch;
+  const Epoch requested_epoch =
+      dependencies_.store.find_damaged_epoch().value_or(is_comparing() ? compared_epoch_ : own_epoch);
+  const Epoch epoch = peer == bootstrap_peer ? requested_epoch : own_epoch;
   Peer& state = peers_[peer];
   state.has_own_status = dependencies_.runtime.transport.send(peer, Channel::membership,
                                                               encode_shared(MembershipMessage(EpochStatus{epoch})));
@@ -359,7 +364,8 @@ void EpochTracker::run_tick() {
     }
   }
   const bool has_member_link = !peers_.empty() && is_member_role(peers_.begin()->first.role);
-  bootstrap_.update_attempt(has_member_link && !is_delivery_in_doubt && !needs_repair && !needs_reports);
+  bootstrap_.update_attempt(has_member_link && !is_delivery_in_doubt && !needs_repair && !needs_reports &&
+                            !is_comparing());
 }
 
 // Holders that joined together have links to each other, while those that lack their hand-over refuse them.
@@ -381,6 +387,7 @@ bool EpochTracker::is_handover_delivery_in_doubt() const {
 void EpochTracker::note_progress() {
   progress_time_ = dependencies_.runtime.scheduler.get_time();
   bootstrap_.note_progress();
+  postpone_comparison();
   update_candidates();
   append_next_batch();
 }

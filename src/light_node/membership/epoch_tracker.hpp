@@ -18,7 +18,7 @@ namespace proofledger {
 /// events and the messages of Channel::membership.
 ///
 /// A peer's hand-over is never stored if it conflicts with the node's final headers. Otherwise it stays a candidate in
-/// memory until the node's own chain includes it, enough holders or a trusted peer have sent it, or a recovery surveys
+/// memory until the node's own chain includes it, enough holders or trusted peers have sent it, or a recovery surveys
 /// a node that has seen no running chain. spec/adoption.pml models this.
 class EpochTracker final : public TransportHandler {
  public:
@@ -45,9 +45,11 @@ class EpochTracker final : public TransportHandler {
     std::function<bool(const BlockKey&)> is_on_chain;
     /// Optional. See ConsensusEngine.
     std::function<std::vector<uint32_t>()> list_empty_holders;
-    /// Optional. Returns true if the hand-overs of `peer` need no other sender.
+    /// For a node that cannot ask many holders. Returns true for the peers of which any two may send it a hand-over.
     std::function<bool(NodeId peer)> is_trusted_peer;
-    /// Optional. Gets the finality proof of a stored hand-over that a holder has refuted, or of one that the node would
+    /// Optional. Returns true if hashes link the header to the last final one. One trusted peer then suffices.
+    std::function<bool(const BlockHeader&)> is_header_linked;
+    /// Optional. Gets the finality proof of a stored hand-over that holders have refuted, or of one that the node would
     /// have stored but for a conflict with its final headers.
     std::function<void(const FinalityProof&)> on_handover_refuted;
     /// For a replica, whose chain may be a lost one. A holder that it can dial then gets hand-overs only from
@@ -110,8 +112,9 @@ class EpochTracker final : public TransportHandler {
   bool accept_unrefuted_handover(const std::set<NodeId>& senders, const Handover& handover);
   /// Returns the number of `handovers` that the node's own chain includes, or their conflict with its final headers.
   Result<size_t> count_own_handovers(std::span<const Handover> handovers) const;
-  /// Returns true if the hand-overs of `senders` need no report of a holder.
-  bool is_source_trusted(const std::set<NodeId>& senders) const;
+  bool is_trusted_peer(NodeId peer) const;
+  /// Returns the number of `handovers` that need no other sender than one of `senders`.
+  size_t count_trusted_handovers(const std::set<NodeId>& senders, std::span<const Handover> handovers) const;
   std::set<PublicKey> list_empty_holder_keys() const;
   /// Returns true if `batch` can be stored without becoming a candidate.
   bool is_batch_accepted(const Batch& batch) const;
@@ -120,6 +123,12 @@ class EpochTracker final : public TransportHandler {
   void update_candidates();
   /// Returns false if `candidate` must be dropped.
   bool update_candidate(const HandoverCandidates::Candidate& candidate);
+  void add_bootstrap_addresses(const ChainContext& chain);
+  /// Returns true while a stalled replica asks bootstrap endpoints for the hand-overs that it has stored.
+  bool is_comparing() const;
+  void postpone_comparison();
+  /// Calls on_handover_refuted once enough holders have sent another hand-over than a stored one.
+  void compare_handovers(const std::vector<Handover>& handovers);
   void send_status(NodeId peer);
   void queue_batch(std::optional<NodeId> sender, std::vector<Handover> handovers);
   void append_next_batch();
@@ -161,6 +170,10 @@ class EpochTracker final : public TransportHandler {
   std::optional<TimePoint> release_change_time_;
   /// When a block last became final, or the node started.
   TimePoint progress_time_;
+  /// From then on, is_comparing() continues at `compared_epoch_`.
+  TimePoint comparison_time_;
+  Epoch compared_epoch_ = 0;
+  bool has_comparison_job_ = false;
   uint64_t rejected_count_ = 0;
 };
 

@@ -48,9 +48,16 @@ Result<size_t> EpochTracker::count_own_handovers(std::span<const Handover> hando
   return dependencies_.is_on_chain({header.height, header.ordering_id}) ? 1 : 0;
 }
 
-bool EpochTracker::is_source_trusted(const std::set<NodeId>& senders) const {
-  return (is_surveyed_ && !dependencies_.is_chain_running()) ||
-         (dependencies_.is_trusted_peer && std::ranges::any_of(senders, dependencies_.is_trusted_peer));
+bool EpochTracker::is_trusted_peer(NodeId peer) const {
+  return dependencies_.is_trusted_peer && dependencies_.is_trusted_peer(peer);
+}
+
+size_t EpochTracker::count_trusted_handovers(const std::set<NodeId>& senders,
+                                             std::span<const Handover> handovers) const {
+  if (is_surveyed_ && !dependencies_.is_chain_running()) return handovers.size();
+  const bool has_trusted_sender = std::ranges::any_of(senders, [this](NodeId peer) { return is_trusted_peer(peer); });
+  const auto& is_header_linked = dependencies_.is_header_linked;
+  return has_trusted_sender && is_header_linked && is_header_linked(handovers.front().finality.headers.front()) ? 1 : 0;
 }
 
 std::set<PublicKey> EpochTracker::list_empty_holder_keys() const {
@@ -65,7 +72,8 @@ std::set<PublicKey> EpochTracker::list_empty_holder_keys() const {
 
 bool EpochTracker::is_batch_accepted(const Batch& batch) const {
   const Result<size_t> own_count = count_own_handovers(batch.handovers);
-  return own_count && (*own_count == batch.handovers.size() || is_source_trusted({batch.sender.value()}));
+  return own_count && std::max(*own_count, count_trusted_handovers({batch.sender.value()}, batch.handovers)) ==
+                          batch.handovers.size();
 }
 
 void EpochTracker::add_candidate(NodeId sender, std::vector<Handover> handovers) {
@@ -87,6 +95,11 @@ void EpochTracker::add_candidate(NodeId sender, std::vector<Handover> handovers)
           if (peers_.contains(sender)) candidate->senders.insert(sender);
           candidates_.add_candidate(std::move(*candidate));
           update_candidates();
+          // A node that awaits admission asks the next endpoint at once.
+          if (sender == bootstrap_peer && !slot_ && !candidates_.get_candidates().empty()) {
+            bootstrap_.expire_attempt();
+            bootstrap_.update_attempt(false);
+          }
         } else {
           reject_batch(sender, candidate.error());
         }
@@ -120,9 +133,9 @@ bool EpochTracker::update_candidate(const HandoverCandidates::Candidate& candida
         following_keys.insert(chain_->get_identity_key(peer));
     }
   }
-  const size_t reported_count = is_source_trusted(candidate.senders)
-                                    ? handovers.size()
-                                    : candidates_.count_reported_handovers(candidate, following_keys);
+  const size_t reported_count =
+      std::max(count_trusted_handovers(candidate.senders, handovers),
+               candidates_.count_reported_handovers(candidate, following_keys, is_trusted_peer(bootstrap_peer)));
   const Result<size_t> own_count = count_own_handovers(handovers);
   if (!own_count) {
     for (const NodeId sender : candidate.senders) reject_batch(sender, own_count.error());
@@ -136,13 +149,15 @@ bool EpochTracker::update_candidate(const HandoverCandidates::Candidate& candida
     batches_.push_front({.handovers = {prefix.begin(), prefix.end()}});
     return false;
   }
-  // The holders that can report it may all have joined after this node's epoch.
-  for (const ProducerMember& holder : candidate.chain->membership.producers) {
-    if (bootstrap_link_ != nullptr && !holder.is_vacant()) {
-      bootstrap_link_->add_bootstrap_address(holder.address);
-    }
-  }
+  add_bootstrap_addresses(*candidate.chain);
   return true;
+}
+
+// The holders that can report a hand-over may all have joined after this node's epoch.
+void EpochTracker::add_bootstrap_addresses(const ChainContext& chain) {
+  for (const ProducerMember& holder : chain.membership.producers) {
+    if (bootstrap_link_ != nullptr && !holder.is_vacant()) bootstrap_link_->add_bootstrap_address(holder.address);
+  }
 }
 
 }  // namespace proofledger

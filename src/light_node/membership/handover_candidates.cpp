@@ -49,14 +49,15 @@ void HandoverCandidates::add_report(NodeId peer, const PublicKey& key, std::span
   for (const Handover& handover : handovers) report.header_hashes.insert(hash_last_header(handover));
 }
 
-size_t HandoverCandidates::count_reported_handovers(const Candidate& candidate,
-                                                    const std::set<PublicKey>& empty_keys) const {
+size_t HandoverCandidates::count_reported_handovers(const Candidate& candidate, const std::set<PublicKey>& empty_keys,
+                                                    bool trusts_any_pair) const {
   for (size_t count = candidate.handovers.size(); count != 0; --count) {
     const Hash header_hash = hash_last_header(candidate.handovers[count - 1]);
     std::set<PublicKey> reporters;
     for (const auto& [key, report] : reports_) {
       if (report.header_hashes.contains(header_hash)) reporters.insert(key);
     }
+    if (trusts_any_pair && reporters.size() >= 2) return count;
     const auto has_enough_reporters = [&](const HolderSet& holders) {
       size_t reporter_count = 0;
       size_t empty_count = 0;

@@ -8,7 +8,7 @@
 
 namespace proofledger {
 
-/// Verified hand-overs that are not stored yet, and the holders that have sent each. A lost chain and a copy of the
+/// Verified hand-overs that are not stored yet, and the peers that have sent each. A lost chain and a copy of the
 /// cluster have valid certificates too, so one sender does not show that a hand-over is on the current chain.
 class HandoverCandidates {
  public:
@@ -39,8 +39,9 @@ class HandoverCandidates {
   void add_report(NodeId peer, const PublicKey& key, std::span<const Handover> handovers);
   /// Returns the length of the longest prefix that more holders of one epoch have reported than can be faulty.
   /// Fewer suffice if they are a release quorum with the holders of `empty_keys`: those have no chain to defend, and
-  /// the survivor's is the only one that can resume.
-  size_t count_reported_handovers(const Candidate& candidate, const std::set<PublicKey>& empty_keys) const;
+  /// the survivor's is the only one that can resume. With `trusts_any_pair`, so do any two reporters.
+  size_t count_reported_handovers(const Candidate& candidate, const std::set<PublicKey>& empty_keys,
+                                  bool trusts_any_pair) const;
 
   /// Returns the candidate that begins with `handovers`, or null.
   Candidate* find_candidate(std::span<const Handover> handovers);

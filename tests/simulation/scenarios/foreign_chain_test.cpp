@@ -3,7 +3,6 @@
 #include "membership/messages.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -69,14 +68,11 @@ TEST_P(ForeignChainTest, HoldersAndRelaysDoNotTakeTheHandoverOfTheirSubscribers)
 }
 
 TEST_P(ForeignChainTest, ValidatorDoesNotTakeTheHandoverOfOneUpstream) {
-  // The checker would otherwise end the test at the validator's next status.
-  get_validator(0).is_byzantine = true;
   send_handover(make_validator_id(5), make_validator_id(0));
-  if (GetParam() == passed_height) return expect_first_epoch();
-  cluster.run_for(100ms);
-  const uint64_t epoch = get_validator(0).get_number("epoch");
-  expect_known_failure("a validator takes an upstream's hand-over above its final height",
-                       [&] { EXPECT_EQ(epoch, 0U); });
+  send_handover(bootstrap_peer, make_validator_id(1));
+  send_handover(make_producer_id(0), make_validator_id(5));
+  send_handover(make_producer_id(0), make_validator_id(6));
+  expect_first_epoch();
 }
 
 TEST_P(ForeignChainTest, ErasedHolderDoesNotTakeTheHandoverOfOneHolder) {

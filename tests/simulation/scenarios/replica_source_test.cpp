@@ -3,7 +3,6 @@
 #include "recovery/messages.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/replica_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -257,8 +256,8 @@ TEST_F(ReplicaTest, ReplicaLeavesALostHandoverOfAnEpochThatBothChainsHaveEnded) 
   replica.has_foreign_disk = true;
   replica.restore_disk(lost_replica.back_up_disk());
   cluster.run_for(60s);
-  const bool is_serving = replica.get_status().is_serving();
-  expect_known_failure("no holder refutes a hand-over of an epoch that has ended", [&] { EXPECT_TRUE(is_serving); });
+  EXPECT_TRUE(replica.get_status().is_serving());
+  EXPECT_EQ(replica.get_number("abandoned_chains_total"), 1);
 }
 
 TEST_F(ReplicaTest, RefusesUntilAPendingGenerationIsFinal) {
