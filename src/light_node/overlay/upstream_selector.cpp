@@ -23,6 +23,8 @@ constexpr Duration hold_duration_max = 20min;
 constexpr Duration failback_delay = 2s;
 /// The same after a view change: the fallback may have been what completed it.
 constexpr Duration view_failback_delay = 5s;
+/// A fallback that has worked for this long has ended its search, so the next search reaches a producer as early.
+constexpr Duration search_reset_delay = 10s;
 
 }  // namespace
 
@@ -133,6 +135,7 @@ void UpstreamSelector::update_attempt_deadline() {
 void UpstreamSelector::move_fallback() {
   const TimePoint now = runtime_.scheduler.get_time();
   if (now < next_move_time_) return;
+  if (fallback_ && now >= next_move_time_ + search_reset_delay) attempt_count_ = 0;
   attempt_timeout_ = attempt_duration * std::min(attempt_count_ / attempts_per_cycle + 1, cycle_count_max);
   if (!held_fallback_) ++attempt_count_;
   const bool is_slow_attempt =
