@@ -18,6 +18,6 @@ The header store is unchanged, because its other readers must not offer what has
 **Test.** `RestoredHoldersReplayIntactHeadersAfterOneRepairTimeout`, `IntactCertificatesBelowAGapDoNotDelayTheReplay` and
 `HeaderAfterAnUncertifiedEpochEndIsComputed` failed without the fix.
 
-**Open.** Blocks more than 256 heights below the next intact certificate still have no proof, so no holder offers them, and a holder that lacks them
-needs a snapshot above them. The only holder of such blocks can fail to reach one, because it releases no block that the others lack.
-`OlderHoldersCatchUpPastLostCertificates` is the expected failure. A repair with longer proofs was not attempted.
+**Longer ranges, in version 0.4.** Blocks more than 256 heights below the next intact certificate still had no proof, so no holder offered them, and a restored cluster could halt.
+After the same 10 s, the replay now follows the intact headers to a certificate up to 16,384 heights later, the limit of a proof, and repairs the store with that proof.
+`OlderHoldersCatchUpPastLostCertificates` lost its marker. Receipts of those blocks have every header up to that certificate. A longer range, or one that ends an epoch, still needs a backup; no test covers that.

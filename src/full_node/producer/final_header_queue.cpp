@@ -26,7 +26,7 @@ std::vector<BlockHeader> read_intact_headers(const HeaderStore& store, Height fi
   return headers;
 }
 
-/// Also repairs a gap that lacks only certificates, which needs no execution. Blocking.
+/// Also repairs a range that lacks only certificates, which needs no execution. Blocking.
 ReplayFallback prepare_fallback(HeaderStore& store, const BlockStore& block_store, const BlockKey& parent) {
   auto gap = find_header_gap(store, block_store, parent);
   auto headers =
@@ -36,8 +36,8 @@ ReplayFallback prepare_fallback(HeaderStore& store, const BlockStore& block_stor
     const Epoch epoch = gap->next_proof.headers.back().epoch;
     headers.erase(std::ranges::find(headers, epoch, &BlockHeader::epoch), headers.end());
     if (headers.empty()) return {.gap = std::move(gap)};
-  } else if (gap) {
-    if (const auto proof = prove_header_gap(*gap, headers)) store.repair_headers(*proof);
+  } else if (const auto proof = prove_stored_headers(store, parent.height + 1)) {
+    store.repair_headers(*proof);
   }
   return {.headers = std::move(headers)};
 }

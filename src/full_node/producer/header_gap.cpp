@@ -31,6 +31,19 @@ std::optional<HeaderGap> find_header_gap(const HeaderStore& header_store, const 
   return gap;
 }
 
+std::optional<FinalityProof> prove_stored_headers(const HeaderStore& store, Height first_height) {
+  std::vector<BlockHeader> headers;
+  while (headers.size() < finality_header_count_max) {
+    const auto header = store.read_header(first_height + headers.size());
+    if (!header || (!headers.empty() && header->epoch != headers.front().epoch)) break;
+    headers.push_back(*header);
+    if (auto proof = store.read_finality_proof(header->height + 1, 1)) {
+      return prove_header_gap({.next_proof = std::move(*proof)}, std::move(headers));
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<FinalityProof> prove_header_gap(const HeaderGap& gap, std::vector<BlockHeader> headers) {
   std::ranges::copy(gap.next_proof.headers, std::back_inserter(headers));
   FinalityProof proof{.headers = std::move(headers), .certificate = gap.next_proof.certificate};

@@ -18,6 +18,10 @@ struct HeaderGap {
 std::optional<HeaderGap> find_header_gap(const HeaderStore& header_store, const BlockStore& block_store,
                                          const BlockKey& parent);
 
+/// Returns a proof from `first_height` that passes over lost certificates, if intact headers of one epoch lead to an
+/// intact certificate within finality_header_count_max heights. Blocking.
+std::optional<FinalityProof> prove_stored_headers(const HeaderStore& store, Height first_height);
+
 /// Returns gap.next_proof with the computed `headers` of the gap before it, or nothing unless it proves them.
 std::optional<FinalityProof> prove_header_gap(const HeaderGap& gap, std::vector<BlockHeader> headers);
 

@@ -188,8 +188,6 @@ class LostCertificatesTest : public LostHeaderTest {
     options.settings.producer.snapshot_interval_transactions = snapshot_interval_transactions;
     return options;
   }
-
-  const DiskBackup intact_backup = first_holder.back_up_disk();
 };
 
 TEST_F(LostCertificatesTest, RestoredHoldersDoNotWaitForCertificatesThatNoNodeHas) {
@@ -204,21 +202,9 @@ class LostCertificatesWithoutSnapshotTest : public LostCertificatesTest {
 };
 
 TEST_F(LostCertificatesWithoutSnapshotTest, OlderHoldersCatchUpPastLostCertificates) {
-  cluster.run_for(60s);
-  // It replays without certificates, but releases no block that the other holders lack.
-  ASSERT_GT(first_holder.get_number("executed_height"), holders.back()->get_number("executed_height"));
-  const bool is_ready = holders.back()->get_status().is_ready;
-  expect_known_failure("no holder offers the blocks below lost certificates", [&] { EXPECT_TRUE(is_ready); });
-
-  DiskBackup disk = first_holder.back_up_disk();
-  for (const std::string path :
-       {first_certificate_path, "/data/headers/00000000000000000001/00000000000000000001.headers"}) {
-    disk.image.files[path] = intact_backup.image.files.at(path);
-  }
-  first_holder.restore_disk(disk);
-  start_holders();
   cluster.wait_until_ready(60s);
   wait_for_progress();
+  for (ClusterMember* holder : holders) expect_complete_history(cluster, *holder);
 }
 
 /// The validators keep all headers.
