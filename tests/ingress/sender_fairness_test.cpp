@@ -38,6 +38,7 @@ TEST_F(SenderFairnessTest, NearlyFullLaneTakesTheLightSendersOfABusySession) {
 TEST_F(SenderFairnessTest, RankAndWaitingQueueCountWeights) {
   window_size = 0;
   std::vector<Transaction> transactions;
+  transactions.reserve(20);
   for (Nonce nonce = 0; nonce < 20; ++nonce) {
     transactions.push_back(sign_test_transaction(
         chain.get_context().chain_id,

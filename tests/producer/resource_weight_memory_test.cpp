@@ -156,7 +156,7 @@ TEST_P(ResourceWeightMemoryTest, WeightCoversTheHeapOfATailOfSmallBlocks) {
     weight += sum_resource_weights(block->transactions) + sum_state_weights(*executed);
   }
   const auto size = static_cast<uint64_t>(measure_heap_size() - initial_size);
-  fmt::print("{} bytes for a transaction, and {} for a unit of weight\n", size / (block_size * block_count),
+  fmt::print("{} bytes for a transaction, and {} for a unit of weight\n", size / block_size / block_count,
              size / weight);
   // The allocator keeps caches for each thread, whatever the tail has.
   constexpr uint64_t allocator_size = 64 << 10;
