@@ -2,8 +2,8 @@ import { rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { WriteEvent } from "../history.js";
 import type { Governor } from "../recorder/governor.js";
-import { getTimeMs, sleep } from "../support/time.js";
-import { createToolAssertion, type LocalCluster } from "./local-cluster.js";
+import { getTimeMs, sleep, waitUntil } from "../support/time.js";
+import { type CommandResult, createToolAssertion, type LocalCluster } from "./local-cluster.js";
 import { type MembershipAction, planMembershipFault } from "./membership-faults.js";
 
 const REVOCATION_MS = 1500;
@@ -81,17 +81,31 @@ export class ChangeInjector {
     this.writeEvent(await this.cluster.runTool(["cluster", "recover", ...options, ...this.writeGovernanceKeys()]));
   }
 
-  /** Drafts and signs a recovery without witnesses in `file`, and returns its view floor. */
-  async signRecovery(file: string, warningOptions: string[]): Promise<number> {
-    const options = ["--accept=witnesses_missing", ...warningOptions];
+  /** Drafts a recovery without witnesses in `file` until it has no other warning, and signs it. Returns its view floor. */
+  async signRecovery(file: string, warningOptions: string[], timeoutMs: number): Promise<number> {
     const keyOptions = this.writeGovernanceKeys("--key-file");
-    rmSync(file, { force: true });
-    const draftCommand = ["recovery", "draft", file, `--survey-seconds=${SURVEY_SECONDS}`, ...keyOptions.slice(0, 1)];
-    const draft = await this.cluster.runCommand(draftCommand);
-    this.writeEvent(createToolAssertion(draftCommand, draft));
-    for (const keyOption of keyOptions)
-      this.writeEvent(await this.cluster.runTool(["recovery", "sign", file, ...options, keyOption]));
-    return Number(draft.output.view_floor);
+    const commands = [
+      ["recovery", "draft", file, `--survey-seconds=${SURVEY_SECONDS}`, ...keyOptions.slice(0, 1)],
+      ...keyOptions.map((option) => [
+        "recovery",
+        "sign",
+        file,
+        "--accept=witnesses_missing",
+        ...warningOptions,
+        option,
+      ]),
+    ];
+    let result: CommandResult = { isSuccess: false, output: {} };
+    await waitUntil(async () => {
+      rmSync(file, { force: true });
+      for (const command of commands) {
+        result = await this.cluster.runCommand(command);
+        if (!result.isSuccess) return false;
+      }
+      return true;
+    }, timeoutMs);
+    this.writeEvent(createToolAssertion(["recovery", "sign", file], result));
+    return Number(result.output.view_floor);
   }
 
   /** Requires that the holders refuse the signed recovery in `file`. */

@@ -121,11 +121,11 @@ export class ClusterRestorer {
    * real recovery a number between theirs, so that the late one is refused for its kept blocks.
    */
   private async rehearseRecovery(warningOptions: string[]): Promise<string[]> {
-    const { controller, selectNodes } = this.context;
-    const viewFloor = await this.changeInjector.signRecovery(this.getDraftFile(), warningOptions);
+    const { controller, selectNodes, timeoutMs } = this.context;
+    const viewFloor = await this.changeInjector.signRecovery(this.getDraftFile(), warningOptions, timeoutMs);
     await controller.restartNodes(selectNodes("all-holders"));
     await this.changeInjector.applyOutdatedRecovery(this.getDraftFile());
-    await this.changeInjector.signRecovery(this.getDraftFile(), warningOptions);
+    await this.changeInjector.signRecovery(this.getDraftFile(), warningOptions, timeoutMs);
     return [`--view-floor=${viewFloor + 1}`];
   }
 
