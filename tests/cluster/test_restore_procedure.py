@@ -1,5 +1,6 @@
 """Follows "Restoring a whole cluster" of docs/operate/backup.md, after changes of authority that the backup lacks."""
 
+import json
 import re
 import shutil
 
@@ -92,8 +93,19 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         draft = self.cluster.run_command("membership", "draft", change_file, add_governance_key=self.keys["governance"],
                                          remove_governance_key=run_command("key", "show", old_key_file)["public_key"])
         self.cluster.run_command("membership", "sign", change_file, key_file=old_key_file)
-        self.cluster.run_command("membership", "submit", change_file, "--from", 9)
+        self.cluster.run_command("membership", "submit", change_file, "--from", 9, receipt=self.get_path("change.receipt"))
         return draft["effects"]
+
+    def check_lost_change_is_refused(self):
+        transaction = json.loads(self.get_path("change.receipt").read_text())["transaction"]
+        row = {name: transaction[name] for name in ("sender", "nonce", "operation")}
+        _, statuses = self.send_request("/v1/transactions/status", self.client_token,
+                                        body=json.dumps({"transactions": [row]}))
+        status = statuses["results"][0]
+        with expect_known_failure("a look-up that names a void governance change asks for its resubmission"):
+            self.assertFalse(status["resubmit"])
+        status_code, refusal = self.send_request("/v1/transactions", self.client_token, body=json.dumps(transaction))
+        self.assertEqual((status_code, refusal["retryable"]), (422, False))
 
     def install_registry(self, name):
         shutil.copy(self.get_path(name), self.get_path("installed.json"))
@@ -144,6 +156,7 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         self.assertIn("payments_suspended", [finding["code"] for finding in findings])
         self.assertEqual(self.send("membership", "submit", self.get_path("change.json"), "--from", 9),
                          "change_outdated")
+        self.check_lost_change_is_refused()
         self.assertEqual(self.send("wallet", "signers", "remove", wallet=ROTATED, public_key=self.keys["bob"],
                                    key_file=self.get_path("stolen"), timeout=2), "timeout")
         self.assertEqual(self.send("reservation", "capture", "--from", PAYER, reservation="withdrawn order",
