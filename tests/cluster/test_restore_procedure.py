@@ -93,7 +93,8 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         draft = self.cluster.run_command("membership", "draft", change_file, add_governance_key=self.keys["governance"],
                                          remove_governance_key=run_command("key", "show", old_key_file)["public_key"])
         self.cluster.run_command("membership", "sign", change_file, key_file=old_key_file)
-        self.cluster.run_command("membership", "submit", change_file, "--from", 9, receipt=self.get_path("change.receipt"))
+        self.cluster.run_command("membership", "submit", change_file, "--from", 9,
+                                 receipt=self.get_path("change.receipt"))
         return draft["effects"]
 
     def check_lost_change_is_refused(self):
