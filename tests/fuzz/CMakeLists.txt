@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(fuzz STATIC ${sources})
 target_link_libraries(fuzz PUBLIC simulation proofledger_backup proofledger_bench proofledger_governance proofledger_payout
-  proofledger_import proofledger_webhook)
+  proofledger_audit proofledger_import proofledger_webhook)
 
 # Every preset compiles the entry points, but only the preset `fuzz` has libFuzzer to link them with.
 add_library(fuzz_main OBJECT libfuzzer/main.cpp)

@@ -60,6 +60,21 @@ bool read_workbook_parts(ByteSpan input) {
   return read_input_file(1).has_value();
 }
 
+std::vector<Bytes> make_archive_seeds() {
+  std::vector<Bytes> seeds;
+  for (const bool is_compressed : {false, true}) {
+    write_zip_file(get_file_path("input"), make_seed_workbook(), is_compressed);
+    std::ifstream file(get_file_path("input"), std::ios::binary);
+    seeds.emplace_back(std::istreambuf_iterator<char>(file), std::istreambuf_iterator<char>());
+  }
+  return seeds;
+}
+
+bool read_archive(ByteSpan input) {
+  std::ofstream(get_file_path("input"), std::ios::binary) << as_string_view(input);
+  return read_input_file(1).has_value();
+}
+
 /// The status report of an accepted message is well-formed.
 bool read_message(ByteSpan input) {
   std::ofstream(get_file_path("input")) << as_string_view(input);
@@ -94,6 +109,7 @@ std::vector<FuzzTarget> list_corporate_file_targets() {
     return make_seeds(text);
   };
   return {{"payout_xlsx", make_workbook_seeds, read_workbook_parts},
+          {"payout_zip", make_archive_seeds, read_archive},
           {"payout_pain001", [] { return make_seeds(sample_credit_transfers); }, read_message},
           {"outcome_cursor", [] { return make_seeds(format_outcome_cursor({{5, 2}, Hash(), 7})); }, read_cursor},
           {"webhook_secret", [] { return make_seeds("whsec_" + std::string(32, 'A')); },

@@ -8,6 +8,7 @@
 #include "payout/payout_file.hpp"
 #include "payout/row_numbering.hpp"
 #include "support/corporate_files.hpp"
+#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "xml/xml_reader.hpp"
 
@@ -238,6 +239,17 @@ TEST_F(WorkbookTest, NumberedCopyIsCsv) {
   write_zip_file(path, make_workbook(make_row({make_text_cell("recipient"), make_text_cell("amount")}) +
                                      make_row({make_number_cell("7"), make_number_cell("0.1")})));
   EXPECT_EQ(add_row_ids(path, {}, "a-").value(), "id,recipient,amount\na-1,7,0.1\n");
+}
+
+TEST_F(WorkbookTest, NumberedCopyHasNoAmountThatMayBeRounded) {
+  options.currency.decimal_count = 8;
+  // A spreadsheet stores this for 12345678.10000004.
+  const std::string amount = make_number_cell("12345678.1");
+  ASSERT_THAT(read_parts(make_workbook(make_payment(amount))), HasSubstr("may have lost digits"));
+  write_zip_file(path, make_workbook(make_row({make_text_cell("recipient"), make_text_cell("amount")}) +
+                                     make_row({make_number_cell("7"), amount})));
+  const bool is_copied = add_row_ids(path, {}, "a-").has_value();
+  expect_known_failure("add-ids knows no currency, and assumes three decimals", [&] { EXPECT_FALSE(is_copied); });
 }
 
 TEST_F(WorkbookTest, BoundsWhatAFileExpandsTo) {

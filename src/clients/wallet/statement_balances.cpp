@@ -29,7 +29,7 @@ std::string format_balance_proof(const AccountProofAnswer& answer, uint64_t gene
                                                                    {"account_proof", format_hex(encode(answer))}});
 }
 
-Result<AccountProofAnswer> load_balance_proof(Client& client, AccountId account_id, std::string_view text) {
+Result<SavedBalanceProof> parse_balance_proof(std::string_view text) {
   Result<boost::json::value> json = parse_versioned_json(format_version, text);
   PROOFLEDGER_RETURN_IF_ERROR(json);
   boost::json::object& fields = json->get_object();
@@ -40,14 +40,21 @@ Result<AccountProofAnswer> load_balance_proof(Client& client, AccountId account_
         return decode<AccountProofAnswer>(bytes);
       });
   PROOFLEDGER_RETURN_IF_ERROR(answer);
-  if (answer->proof.account_id != account_id) {
-    return make_error("statement_inconsistent", "the proof is of wallet {}, expected wallet {}",
-                      answer->proof.account_id, account_id);
-  }
-  // The comparison with the chain's own header replaces a check of the certificate.
   PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(answer->finality));
   PROOFLEDGER_RETURN_IF_ERROR(verify_account_proof(answer->proof, answer->finality.headers.front().state_root));
-  const auto mismatch = compare_with_chain(client, answer->finality, *generation);
+  return SavedBalanceProof{std::move(*answer), *generation};
+}
+
+Result<AccountProofAnswer> load_balance_proof(Client& client, AccountId account_id, std::string_view text) {
+  const Result<SavedBalanceProof> saved = parse_balance_proof(text);
+  PROOFLEDGER_RETURN_IF_ERROR(saved);
+  const auto& [answer, generation] = *saved;
+  if (answer.proof.account_id != account_id) {
+    return make_error("statement_inconsistent", "the proof is of wallet {}, expected wallet {}",
+                      answer.proof.account_id, account_id);
+  }
+  // The comparison with the chain's own header replaces a check of the certificate.
+  const auto mismatch = compare_with_chain(client, answer.finality, generation);
   PROOFLEDGER_RETURN_IF_ERROR(mismatch);
   if (*mismatch) return tl::unexpected((*mismatch)->make_error());
   return answer;

@@ -17,6 +17,14 @@ Status check_statement_balances(const StatementAnswer& page, const ProvenBalance
 
 /// Producers prove only the current balance, so a wallet keeps the proof with which its next statement opens.
 std::string format_balance_proof(const AccountProofAnswer& answer, uint64_t generation);
+
+struct SavedBalanceProof {
+  AccountProofAnswer answer;
+  uint64_t generation = 0;
+};
+
+/// Verifies the account against the proof's header, but not that the chain has that header.
+Result<SavedBalanceProof> parse_balance_proof(std::string_view text);
 /// Verifies the proof, and fails with "chain_mismatch" unless the running chain has its block.
 Result<AccountProofAnswer> load_balance_proof(Client& client, AccountId account_id, std::string_view text);
 
