@@ -27,3 +27,8 @@ The second page was skipped after `attemptTimeoutMs`, or at once if the other UR
 
 A test of the count found three ways around it: a refusal of the account's proof, a summary with other heights than the query's, and cursors that never got a count. A refusal now fails a stream that knows its
 balance, the heights are checked, and a cursor has a count of 0 too, or one that is counted back from the round's proof.
+
+## Counting from the opening
+
+Starting every new wallet's entry count at its opening would protect a client with one URL by default. It was not built, because the SDK of 0.3.0 counts only from `enable_entry_count`: by its code, it would compute 0 for such a wallet,
+and fail a stream that includes the opening with `history_incomplete`. Wallets of the genesis and of earlier versions would still have no count.
