@@ -14,7 +14,7 @@ run_target() {
     case $target in
       lying_peer) limits=(-seed=1 -runs=30) ;;
       ed25519_bulk) limits=(-seed=1 -runs=300) ;;
-      *_store | *_state | payout_zip | payout_xlsx | payout_pain001) limits=(-seed=1 -runs=2000) ;;
+      *_store | payout_zip | payout_xlsx | payout_pain001) limits=(-seed=1 -runs=2000) ;;
       *) limits=(-seed=1 -runs=10000) ;;
     esac
   fi
