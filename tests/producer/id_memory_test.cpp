@@ -1,10 +1,12 @@
 // The heap that random idempotency keys take before their blocks are final.
 
+#include "ids/id_flush.hpp"
 #include "ids/id_view.hpp"
 #include "ledger/id_fixture.hpp"
 #include "ordering/resource_weight.hpp"
 #include "producer/tail_limit.hpp"
 #include "support/heap_size.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -51,16 +53,33 @@ TEST_F(IdMemoryTest, CommitOfARandomKeyDoesNotCopyItsBucket) {
   EXPECT_LE(size_per_key, 1500);
 }
 
+constexpr uint32_t wallet_count = 20'000;
+
+void finalize_one_key_per_wallet(const std::shared_ptr<IdStore>& store) {
+  IdTrieView view(store);
+  for (uint32_t index = 0; index < wallet_count; ++index) view.set_state(1, 5 * index, {}, 0, AttemptState::applied);
+  view.finalize(1);
+}
+
 TEST(IdTrieMemoryTest, WalletWithOneKeyTakesOneSmallAllocation) {
-  constexpr uint32_t wallet_count = 20'000;
   const auto store = std::make_shared<IdStore>();
   const int64_t initial_size = measure_heap_size();
-  {
-    IdTrieView view(store);
-    for (uint32_t index = 0; index < wallet_count; ++index) view.set_state(1, 5 * index, {}, 0, AttemptState::applied);
-    view.finalize(1);
-  }
+  finalize_one_key_per_wallet(store);
   EXPECT_LE((measure_heap_size() - initial_size) / wallet_count, 170);
+}
+
+TEST(IdTrieMemoryTest, FlushedIdsOfManyWalletsFitTheIdBuffer) {
+  constexpr int64_t buffer_size_max = 1 << 20;
+  const auto store = std::make_shared<IdStore>();
+  const int64_t initial_size = measure_heap_size();
+  finalize_one_key_per_wallet(store);
+  {
+    IdFlush flush(store, store->pin_tries(), {.buffer_size_max = buffer_size_max, .keeps_inline_entries = true}, 1);
+    while (!flush.write_buckets(buffer_size_max).empty()) continue;
+    flush.adopt_pages();
+  }
+  const int64_t size = measure_heap_size() - initial_size;
+  expect_known_failure("the nodes of the id tries never leave memory", [&] { EXPECT_LE(size, buffer_size_max); });
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ Then the pause ends, and a running write stops yielding. At twice that, the hold
 **Cost.** Above about 100,000 random keys a second, holders write for more than a quarter of the time, which [raised the p99](../../decisions/storage/catch-up-under-load.md) on a shared disk.
 A holder whose write stalls falls behind instead of growing.
 
-**What still does not level off**, all calculated:
+**What still does not level off**, all calculated. `FlushedIdsOfManyWalletsFitTheIdBuffer` is expected to fail for the first.
 
 | Memory | Growth | A bound needs |
 |---|---|---|
