@@ -107,6 +107,7 @@ void AdmissionCredits::update_meters(TimePoint now, const Sample& sample) {
     jitter_allowances_[stage] = std::clamp(jitter_factor * excess_jitter, Seconds(0), queue_delay_max_);
   }
   const auto add_stage_sample = [&](Stage stage, Seconds target, Seconds saturating_time, Seconds initial_base_delay) {
+    if (sample.is_catching_up) meters_[stage].skip_completions(now, sample.stages[stage].completed_count);
     meters_[stage].add_sample(now, {.appended_count = sample.appended_count,
                                     .pending_count = sample.stages[stage].pending_count,
                                     .completed_count = sample.stages[stage].completed_count,

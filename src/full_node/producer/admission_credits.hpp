@@ -40,6 +40,8 @@ class AdmissionCredits {
     uint64_t prover_thread_count = 0;
     /// The lanes whose producers do not respond. Their clients move to the others.
     LaneSet failed_lanes;
+    /// The completed counts grow at the speed of a replay, which is no capacity of the cluster.
+    bool is_catching_up = false;
   };
 
   AdmissionCredits(const ProofProfile& profile, Duration queue_delay_max, uint32_t lane_index);

@@ -420,7 +420,8 @@ void Sequencer::update_credits(Height available_height, Height proven_height, He
       .disk_delay = lane_progress_.measure_disk_delay(tree_.get_durable_height(), holder_context_.get_time()),
       .block_interval = context_.get_block_interval(),
       .block_size_max = context_.settings.block_size_max,
-      .lane_count = holder_context_.peers.get_count()};
+      .lane_count = holder_context_.peers.get_count(),
+      .is_catching_up = !replica_.has_current_state() || replica_.is_replaying()};
   for (uint32_t index = 0; index < holder_context_.peers.get_count(); ++index) {
     sample.prover_thread_count += holder_context_.peers.get_status(index).prover_thread_count;
     // A busy holder is often unresponsive for a moment, but misses no two statuses.

@@ -31,6 +31,8 @@ class StageMeter {
     Seconds initial_base_delay{};
   };
 
+  /// Makes the rates ignore the first `completed_count` completions.
+  void skip_completions(TimePoint now, uint64_t completed_count) { completions_ = {{now, completed_count}}; }
   void add_sample(TimePoint now, const Sample& sample);
 
   /// Returns the base delay plus the target for the queue time.

@@ -2,6 +2,7 @@
 
 #include "simulation/degradation/commit_cost.hpp"
 #include "simulation/degradation/reference_cluster.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -83,6 +84,31 @@ TEST_F(BacklogTest, LeaderWhoseCommitsLimitAllLanesIsReplaced) {
   cluster.run_for(12s);
   EXPECT_EQ(cluster.get_view(), view + 1);
   EXPECT_GE(count_receipts(start_time + 8s, 4s) / 4, peak_rate * 9 / 10);
+}
+
+TEST(RestartUnderOverloadTest, ReplayDoesNotRaiseTheAdmittedRate) {
+  constexpr uint64_t proving_rate = 666;
+  const auto modify_options = [](ClusterOptions& options) {
+    options.chain.producer_count = options.chain.prover_count = 4;
+    options.chain.proof_profile.merged_child_cpu_us = 200;
+    options.account_count = 4096;
+  };
+  ReferenceCluster cluster("", {},
+                           {.transfer_cpu_us = 12'000, .prover_thread_count = 2, .modify_options = modify_options});
+  cluster.get_load().schedule_transfers(1500, 25s);
+  cluster.run_for(5s);
+  uint64_t tail_size = 0;
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    ClusterMember& leader = cluster.get_leader();
+    leader.host.crash();
+    cluster.run_for(3s);
+    tail_size = cluster.get_leader().get_number("unfinalized_transfers");
+    EXPECT_LE(tail_size, 5 * proving_rate) << "after " << restart_count << " restarts";
+    leader.restart();
+    cluster.run_for(2s);
+  }
+  expect_known_failure("a producer that starts during an overload takes the queue for its base delay",
+                       [&] { EXPECT_LE(tail_size, 2 * proving_rate); });
 }
 
 }  // namespace
