@@ -100,5 +100,5 @@ A model ran these on a machine with 32 cores and a load of 60 to 130. A seed too
 | `47253162` | `--sites --keys --replicas` | 73,000,000 | 19 | 1 |
 
 Seed 73000005 reached the limit of 600 CPU seconds. It has 64 validators. A replay of 75 s reached virtual second 89 and height 1,395, while it replaced the
-holders' disks in turn. That resembles the slow seeds of `9baf0ca` above, but it was not run to its end.
+holders' disks in turn. That resembles the slow seeds of `9baf0ca` above, and it is one: run alone later, it passed after 450 CPU seconds at `47253162`, and after 513 at `19abc923`, with 3 GB of memory.
 Three later fixes, of the lease scheduler, the sum collector and the snapshot download, had no range.
