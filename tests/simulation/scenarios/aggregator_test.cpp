@@ -66,7 +66,7 @@ TEST_F(AggregatorTest, ValidatorsUseTheAggregatorOfTheirSiteAndGetEachProposalOn
   EXPECT_EQ(cluster.get_leader().get_number("live_aggregator_count"), 4);
 }
 
-// A leader can send several Joins for one view, and other collectors can get a quorum for another than the leader does.
+// A leader can send several Joins for one view, and other producers can get a quorum for another than the leader does.
 TEST_F(AggregatorTest, OnlyTheLeaderSelectsTheViewCertificate) {
   std::map<View, NodeId> first_senders;
   cluster.get_network().add_observer([&](const SentMessage& message) {
@@ -75,8 +75,17 @@ TEST_F(AggregatorTest, OnlyTheLeaderSelectsTheViewCertificate) {
     if (message.receiver.get_id() != make_producer_id(cluster.get_chain().get_leader(view)))
       first_senders.emplace(view, message.sender.get_id());
   });
+  // The aggregators' sums for a distant leader also go to a nearby producer.
+  const SimulatedHost& successor = get_successor().host;
+  const NodeId bystander = get_successor(2).get_id();
   for (const SimulatedHost* host : cluster.get_simulator().get_hosts())
-    cluster.get_network().set_link_settings(get_successor().host, *host, {.latency = {50ms, 50ms}});
+    cluster.get_network().set_link_settings(successor, *host, {.latency = {50ms, 50ms}});
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (&message.receiver != &successor || !is_consensus_message<VoteSum>(message)) return;
+    cluster.get_simulator().schedule(0s, [&, sender = message.sender.get_id(), bytes = message.bytes] {
+      cluster.get_member(sender).host.get_runtime().transport.send(bystander, Channel::consensus, bytes);
+    });
+  });
   cluster.get_leader().restart();
   cluster.wait_until_ready();
   EXPECT_FALSE(first_senders.empty());
