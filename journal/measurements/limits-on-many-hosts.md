@@ -57,3 +57,10 @@ Every transfer got a verified receipt, and both chains' audits passed. Each ran 
 
 No collapse outlasted its cause. The light senders alone took 86% of the provers' capacity, so an equal share was probably below their limit of 10 a second. Their p99 ranged from 1.8 to 9 s by site. I did not try a fix.
 The disks' [collapse](../bugs/consensus/disk-stall-replaces-every-leader.md) was a bug.
+
+### After the fixes
+
+The same deployment on other hosts, at `1b2af4f0`, which also limits the ids behind a snapshot. Each ran once, on one chain, whose audit passed.
+
+- **Capped disks:** no view change, and 55,000 to 110,000 a second in every 5 s, or 80,000 on average. Light senders' p99 reached **16 s**, and **6%** of their transfers were refused. Up to 750,000 transfers were unfinalized, which is 9 s of the disks' work; why backpressure admits so many is open.
+- **150,000 random keys a second for 220 s:** the peak held for 90 s, and then fell to about 110,000. Producers took at most 7.9 GiB. One that was killed in second 110 served after **64 s**. Snapshots were 56 to 73 s apart.

@@ -17,6 +17,7 @@ So every view change added a copy of the backlog to the disks' work, which ended
 
 **Tests.** `StallOfAllSaturatedDisksReplacesNoLeader` had 3 view changes without the fix. On three seeds of that simulation, with a stall of 3 s, the view changes fell from 2 or 3 to none,
 and the receipts rose from 2,210 to 2,300 a second to 2,450 to 2,580. `DroppedBlocksWaitForTheChainAndAreNotWrittenOnceItIsFinal` covers the queue.
+On eight hosts, the same cap then caused no view change, and no 5 s had under 55,000 receipts a second.
 
 **Cost.** A faulty leader is replaced later by twice the followers' disk delay, which is a few milliseconds on healthy disks.
 
