@@ -138,3 +138,60 @@ segments; on a longer one, the index waits for the shards, so an erased producer
 | The leader withholds, with a colluder in another domain | 645 | 1,658 |
 | The leader and its successor have half of their links | 476 | 1,487 |
 | Both run a tenth of the time | 508 | 1,417 |
+
+## Faults at peak with version 0.3
+
+![Receipts and latency during three faults](../../docs/images/failover.png)
+
+| Second | Fault | Gap, ms | Slowest transfer, ms |
+|---|---|---|---|
+| 5 | The leader is killed | 653 | **1,249** |
+| 30 | The producers, provers and aggregators of a site without the leader are paused | 474 | **6,363** |
+| 50 | Those of the leader's site run a fifth of the time | 887 | **5,694** |
+| | Across continents, the leader is killed | 788 | 2,142 |
+
+## Simulated overloads with version 0.3
+
+At twice the capacity, the goals were met only when provers were the limit.
+
+In the [simulator](../../docs/internals/simulator.md), with eight producers, a capacity of 4,000 transfers a second and one seed
+(`PROOFLEDGER_OVERLOAD_SECONDS=60 degradation_tests --gtest_filter='OverloadTest.*'`):
+
+| Limit | Provers | Disks | Protocol threads | Uplinks |
+|---|---|---|---|---|
+| Share of the capacity that carried transfers | 99% | 100% | **94%** | 97% |
+| Light p99 | 813 ms | **1,094 ms** | **1,387 ms** | 956 ms |
+| Light transfers that met a refusal, of 120,000 | 0 | **129** | **1,402** | **1** |
+
+Real hosts were [measured](../measurements/superseded-runs.md#overload) only with earlier admission code. They met the latency goal with provers as the limit, and had a light p99 of 1.4 to 1.8 s with links or CPU.
+
+**Saturated disks miss the goals by far:** snapshots and index tables take them from the block log for seconds, and light senders wait for tens of
+seconds. Those runs have no complete audit; the [journal](../decisions/ordering/admission-pacing.md#disks) has them.
+
+With the default settings, proving at half speed for 30 s leaves only about 0.4 s of work executed and unproven. The rest waits in the clients, which
+resend it after `overloaded`: it has no pending outcome, and is lost with a client that did not store it. With the leader and its disk erased meanwhile, all was final 41.5 s
+after the load, at 24,616 transfers a second on one 32-core machine with a load average of 45
+(`bench/failure_benchmark.py test_default_backlog --prover-thread-count 1 --overload-seconds 30 --wallet-count 100000 --validator-count 4`).
+A deep tail needs a raised `queue_delay_max_ms`. In one [simulated run](../decisions/proving/shared-provers.md) at full size, with the leader killed and erased, a tail of 2.25 million was final 29.4 s after the load, and 0.8 core-seconds of proving were repeated.
+
+## Keys on one machine with version 0.3
+
+Below, every transfer has a key. Commit `556e7114` on one otherwise idle machine of 32 AMD EPYC cores, with 4 producers, 2 provers, 8 validator processes, 100,000 wallets,
+1 µs of proving and no added delay. Each run lasted 15 s. The first command stores 7 million keys:
+
+```sh
+bench/key_benchmark.py --cluster DIR --producers 4 --provers 2 --validators 8 --wallets 100000 --rate 130000 --seconds 55 \
+  --set producer.id_buffer_mib=16 --set producer.id_cache_mib=64 --set proof_profile.transfer_cpu_us=1
+bench/key_benchmark.py --cluster DIR --keys random --rate 100000 --seconds 15
+```
+
+| Keys | Offered/s | Runs | p50, ms | p99, ms | Refusals |
+|---|---|---|---|---|---|
+| Consecutive | 150,000 | 1 | 237 | 337 | 0 |
+| UUIDv7 | 150,000 | 1 | 342 | **519** | 0 |
+| Random | 100,000 | 3 | 237 to 250 | 380 to 398 | 0 |
+| Random, with `--evict` | 30,000 | 1 | 158 | 207 | 0 |
+| Random, for the first 55 s | 130,000 | 1 | 596 | **20,185** | 793,000; 104,000/s finalized |
+
+A holder had 440 to 930 MiB of pages, and 80 MiB of buffers and cache. **Except with `--evict`, the operating system cached the pages.** The four holders share
+one disk, which cannot serve each of them 100,000 reads a second. [One holder's store](../../docs/internals/storage.md#performance) read 80,000 to 100,000 uncached pages a second.
