@@ -59,6 +59,32 @@ class SurvivingReplicaTest(RestoreTestCase):
         self.assertEqual(recovery["epoch"], 1)
         self.assert_payment_is_kept(payment, recovery)
 
+    def test_holders_import_the_blocks_that_surviving_validators_have_finalized(self):
+        self.start_and_back_up()
+        cluster = self.cluster
+        payment = self.assert_payment_applies(cluster, idempotency_key="after the backup")
+        cluster.kill_node("prover-0")
+
+        def has_last_proven_block():
+            height = cluster.fetch_node_status("replica-0")["finalized_height"]
+            statuses = [cluster.fetch_node_status(node["name"]) for node in cluster.list_nodes("producer")]
+            return height >= int(payment["height"]) and all(
+                status["connected_prover_threads"] == 0 and status["proven_height"] == height for status in statuses)
+
+        wait_until("replica-0 has the last proven block", has_last_proven_block)
+        replica_view = cluster.fetch_node_status("producer-0")["view"]
+        for node in cluster.list_nodes("producer"):
+            cluster.kill_node(node["name"])
+            shutil.rmtree(node["data_directory"])
+            cluster.run_command("restore", self.get_path("backup"), node=node["name"])
+        cluster.start(no_wait=True)
+        wait_until("the validators have left the replica's view",
+                   lambda: cluster.fetch_node_status("producer-0").get("view", 0) > replica_view + 1)
+        self.assertIsNone(cluster.run_command("cluster", "recover", accept="not_halted").get("generation"))
+        self.assertEqual(self.fetch_payment_status(payment), "final")
+        self.assert_payment_applies(cluster)
+        self.assert_audit_passes(cluster)
+
     def test_replica_abandons_a_lost_chain_whose_heights_the_producers_have_pruned(self):
         self.start_and_back_up(archives=4, set=PRUNING_SETTINGS)
         cluster = self.cluster

@@ -15,6 +15,8 @@ bool FinalBlockImporter::is_current_chain(const Vote& tip) const {
   const ChainContext& chain = host_.get_chain();
   if (tip.epoch != chain.membership.epoch) return tip.justify_tip == make_reference(chain.base_header);
   const Vote highest = host_.get_highest_vote();
+  // Validators that have kept their disks certify later views on their last final block, although no holder has it.
+  if (tip.justify_tip == highest.justify_tip) return true;
   // A recovery ends the view, so the certificates of one view are on one chain.
   if (tip.rank <= highest.rank) return tip.rank.view == highest.rank.view;
   return RecoveryId{tip.epoch, tip.rank.view} > host_.get_recovery_id();

@@ -40,6 +40,8 @@ MUTATIONS = [
              [make_scenario("SurvivingReplicaTest.HoldersImportItsBlocksAcrossAMembershipChange")]),
     Mutation("import-after-a-recovery", IMPORTER, "RecoveryId{tip.epoch, tip.rank.view} > host_.get_recovery_id()",
              "true", [make_scenario("SurvivingReplicaTest.ChainThatARecoveryHasGivenUpIsNotImported")]),
+    Mutation("import-with-surviving-validators", IMPORTER, "tip.justify_tip == highest.justify_tip", "false",
+             [make_scenario("SurvivingReplicaTest.HoldersImportItsBlocksIfTheValidatorsSurvive")]),
     disable_check("import-certificate", IMPORTER, "verify_proof(answer.proof)",
                   [make_scenario("SurvivingReplicaTest.ForgedAnswersAreNotImported")]),
     Mutation("import-unreported", "src/full_node/producer/producer_consensus_host.cpp",

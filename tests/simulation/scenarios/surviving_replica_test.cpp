@@ -17,7 +17,7 @@ class SurvivingReplicaTest : public ReplicaTest {
   }
 
   /// Sets `replica_height`.
-  void restore_members() {
+  void restore_members(bool keeps_validators = false) {
     cluster.stop_load();
     cluster.finish();
     for (ClusterMember& member : cluster.get_members()) {
@@ -28,6 +28,7 @@ class SurvivingReplicaTest : public ReplicaTest {
     replica_height = replica.get_number("finalized_height");
     for (ClusterMember& member : cluster.get_members()) {
       const auto [role, index] = member.get_id();
+      if (keeps_validators && role == NodeRole::validator) continue;
       member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
     }
     for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
@@ -49,6 +50,20 @@ class SurvivingReplicaTest : public ReplicaTest {
     EXPECT_THAT(governance->list_warnings(draft), ElementsAre("witnesses_missing"));
     EXPECT_EQ(draft.generation.value().start.generation.lock_height, replica_height);
     ASSERT_TRUE(governance->apply_draft(draft));
+    wait_for_progress(30s);
+    replica.wait_until_current();
+    expect_current_read();
+    EXPECT_EQ(replica.get_number("abandoned_chains_total"), 0);
+  }
+
+  /// The validators have their voting records, so the chain resumes after the import, without a recovery.
+  void expect_import_with_surviving_validators() {
+    const uint64_t replica_view = get_holder(0).get_number("view");
+    restore_members(/*keeps_validators=*/true);
+    cluster.wait_until("the validators have left the replica's view",
+                       [&] { return get_holder(0).get_number("view") > replica_view + 1; });
+    expect_no_import();
+    EXPECT_THAT(governance->list_warnings(create_draft()), ElementsAre("not_halted"));
     wait_for_progress(30s);
     replica.wait_until_current();
     expect_current_read();
@@ -89,6 +104,16 @@ TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksAcrossSeveralMembershipChange
   }
   restore_members();
   expect_lossless_recovery();
+}
+
+TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksIfTheValidatorsSurvive) {
+  expect_import_with_surviving_validators();
+}
+
+TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksIfTheValidatorsSurviveInALaterEpoch) {
+  apply_change({.producers = {{3, cluster.get_chain().membership.producers[3]}}});
+  cluster.run_for(1s);
+  expect_import_with_surviving_validators();
 }
 
 TEST_F(SurvivingReplicaTest, AnswerAboveTheMessageSizeOfAClientArrives) {
