@@ -6,7 +6,7 @@
 `replica_conflict`, which named the same block as the kept and the abandoned chain. The chain stayed halted. With the validators erased too, the import worked, at the price of a generation.
 
 **Cause.** `FinalBlockImporter` took a replica's certificate for one of a lost chain if the holder knew a certificate of a later view. Validators that have their voting records
-certify later views within seconds, on their last final block. Every earlier test erased them.
+certify later views within seconds, on their last final block. The other tests of `SurvivingReplicaTest` erase them.
 
 **Fix.** A replica's chain is also current if the holder's highest certificate commits its last header. The header hash decides, as it does for a hand-over. The chain then resumes
 without a recovery, and the draft reports `not_halted`.
