@@ -8,10 +8,14 @@
 **Cause.** `FinalBlockImporter` took a replica's certificate for one of a lost chain if the holder knew a certificate of a later view. Validators that have their voting records
 certify later views within seconds, on their last final block. The other tests of `SurvivingReplicaTest` erase them.
 
-**Fix.** A replica's chain is also current if the holder's highest certificate commits its last header. The header hash decides, as it does for a hand-over. The chain then resumes
-without a recovery, and the draft reports `not_halted`.
+**Fix.** Header hashes decide, as they do for a hand-over: a replica's chain is current if the holder has stored its last header, or its highest certificate commits it. Views decide only above that.
+The import also continues until the holder has reached its catch-up height, instead of ending once it knows it. The chain then resumes without a recovery, and the draft reports `not_halted`.
+
+The first attempt compared only the highest certificate. It failed once holders fetched the headers of a validator's certificate, because they then know their catch-up height without any block.
 
 **Test.** `SurvivingReplicaTest.HoldersImportItsBlocksIfTheValidatorsSurvive`, the same `InALaterEpoch`, and `test_holders_import_the_blocks_that_surviving_validators_have_finalized`.
 
-**Cost.** None. If the validators have a later block than any replica, that block is lost, and no hash links the two. The draft then still stops with `block_data_missing`, possibly
-with `replica_conflict`, until those validators are erased. The restore procedure did not name that step, and now does.
+**Cost.** After a survey, a holder that is catching up reads one header for each replica at each update, and counts as importing until it has caught up.
+
+If the validators have a later block than any replica, that block is lost, and the draft stops with `block_data_missing` until they are erased and the holders restored again. The restore procedure did not name that step,
+and now does. From reading, the same step is needed if the validators have pruned the headers after the backup, because the import does not fill a gap in the headers.

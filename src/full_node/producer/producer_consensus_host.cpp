@@ -102,7 +102,7 @@ HolderInventory ProducerNode::collect_inventory(Height final_height) {
 }
 
 FinalBlockImporter::Host ProducerNode::make_import_host() {
-  return {.knows_catch_up_height = [this] { return replica_.get_catch_up_height().has_value(); },
+  return {.get_catch_up_height = [this] { return replica_.get_catch_up_height(); },
           .get_chain = [this]() -> const ChainContext& { return *context_.chain; },
           .get_highest_vote = [this] { return consensus_->get_highest_vote(); },
           .get_recovery_id = [this] { return sequencer_.get_fence().get_latest_id(); },

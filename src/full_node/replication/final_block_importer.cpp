@@ -11,11 +11,20 @@ constexpr size_t answer_size_max = final_blocks_size_target + (2 * message_size_
 
 }  // namespace
 
+bool FinalBlockImporter::is_active() const {
+  const std::optional<Height> height = host_.get_catch_up_height();
+  return is_enabled_ && (!height || recovery_.pipeline.get_finalized_height() < *height);
+}
+
 bool FinalBlockImporter::is_current_chain(const Vote& tip) const {
+  // Validators that have kept their disks deliver headers and certify later views, although no holder has the blocks.
+  if (tip.justify_tip.height <= recovery_.header_store.get_last_header().height) {
+    const Result<BlockHeader> own_header = recovery_.header_store.read_header(tip.justify_tip.height);
+    return own_header && hash_header(*own_header) == tip.justify_tip.header_hash;
+  }
   const ChainContext& chain = host_.get_chain();
   if (tip.epoch != chain.membership.epoch) return tip.justify_tip == make_reference(chain.base_header);
   const Vote highest = host_.get_highest_vote();
-  // Validators that have kept their disks certify later views on their last final block, although no holder has it.
   if (tip.justify_tip == highest.justify_tip) return true;
   // A recovery ends the view, so the certificates of one view are on one chain.
   if (tip.rank <= highest.rank) return tip.rank.view == highest.rank.view;
@@ -23,12 +32,7 @@ bool FinalBlockImporter::is_current_chain(const Vote& tip) const {
 }
 
 bool FinalBlockImporter::is_conflicting(const Source& source) const {
-  if (!source.tip) return false;
-  if (source.has_diverged) return true;
-  const BlockReference& tip = source.tip->justify_tip;
-  if (tip.height > recovery_.header_store.get_last_header().height) return !is_current_chain(*source.tip);
-  const Result<BlockHeader> own_header = recovery_.header_store.read_header(tip.height);
-  return !own_header || hash_header(*own_header) != tip.header_hash;
+  return source.tip && (source.has_diverged || !is_current_chain(*source.tip));
 }
 
 bool FinalBlockImporter::has_further_blocks(const Source& source) const {
@@ -39,8 +43,6 @@ bool FinalBlockImporter::has_further_blocks(const Source& source) const {
 bool FinalBlockImporter::is_complete() const {
   return !is_active() || std::ranges::all_of(std::views::values(sources_), [this](const Source& source) {
     if (is_conflicting(source)) return true;
-    // The holder has its last header, and later ones too.
-    if (source.tip && !is_current_chain(*source.tip)) return true;
     if (source.has_failed || has_further_blocks(source) || source.needs_tip()) return false;
     return source.finalized_height <= std::max(source.stored_height, last_header_.height);
   });

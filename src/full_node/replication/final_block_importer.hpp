@@ -18,8 +18,8 @@ namespace proofledger {
 class FinalBlockImporter {
  public:
   struct Host {
-    /// Returns true once the holder knows a height that covers every block which was final before its start.
-    std::function<bool()> knows_catch_up_height;
+    /// Returns a height that covers every block which was final before the holder's start, once it knows one.
+    std::function<std::optional<Height>()> get_catch_up_height;
     /// Both are of the epoch that consensus runs.
     std::function<const ChainContext&()> get_chain;
     std::function<Vote()> get_highest_vote;
@@ -87,10 +87,9 @@ class FinalBlockImporter {
     Status status;
   };
 
-  bool is_active() const { return is_enabled_ && !host_.knows_catch_up_height(); }
-  /// Returns true if the chain to `tip` is the latest one that this holder knows of.
+  bool is_active() const;
+  /// Returns true if `tip` is on the latest chain that this holder knows of. Reads one header.
   bool is_current_chain(const Vote& tip) const;
-  /// Reads one header.
   bool is_conflicting(const Source& source) const;
   bool has_further_blocks(const Source& source) const;
   void send_request(uint32_t slot_index, Source& source, bool requests_blocks);

@@ -62,7 +62,7 @@ class SurvivingReplicaTest : public ReplicaTest {
     restore_members(/*keeps_validators=*/true);
     cluster.wait_until("the validators have left the replica's view",
                        [&] { return get_holder(0).get_number("view") > replica_view + 1; });
-    expect_no_import();
+    EXPECT_LT(get_holder(0).get_number("finalized_height"), replica_height);
     EXPECT_THAT(governance->list_warnings(create_draft()), ElementsAre("not_halted"));
     wait_for_progress(30s);
     replica.wait_until_current();
