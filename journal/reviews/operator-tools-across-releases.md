@@ -3,7 +3,7 @@
 By a model tester of the operator's tools, who wrote none of them. Real processes of 0.3.0 and of this version, MinIO and small `tmpfs` volumes, on three shared cores.
 
 Four wallets paid random keys throughout. After each fault, a checker repeated every key, required the original height for each confirmed payment that the restored data covers, and compared the proven
-balances with a model. It passed 127 times, after 102 recoveries in all, and found no lost or repeated payment.
+balances with a model. It passed over 120 times, mostly after a recovery, and found no lost or repeated payment.
 
 ## What held
 
@@ -20,8 +20,9 @@ balances with a model. It passed 127 times, after 102 recoveries in all, and fou
 
 ## Found and fixed
 
-[Restored holders did not import a replica's blocks if the validators had survived](../bugs/consensus/surviving-validators-prevented-replica-import.md). With the fix, 30 restores of a
-chain without provers, each with another mix of surviving validators, replica, holder and stores, lost nothing. Of 10 under load, 5 first needed the validators erased, because those had locked a block that no disk had.
+[Restored holders did not import a replica's blocks if the validators had survived](../bugs/consensus/surviving-validators-prevented-replica-import.md). With the final fix, 15 restores of a
+chain without provers, each with a random mix of surviving validators, replica, holder and stores, lost nothing. Of 5 under load, 3 first needed the validators erased, because those had a block that no disk had,
+and 2 of those also another restore of the holders. None lost a confirmed payment.
 
 ## Not followed up
 
