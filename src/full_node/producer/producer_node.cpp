@@ -167,6 +167,8 @@ void ProducerNode::monitor_leader() {
     consensus_->suspect_leader(*reason);
   } else if (!is_leading_ && proving_.is_leader_stalling()) {
     consensus_->suspect_leader("it does not have the oldest block proven");
+  } else if (!is_leading_ && proving_.is_leader_cut_off_from_provers()) {
+    consensus_->suspect_leader("it reaches no prover");
   }
 }
 

@@ -367,14 +367,17 @@ std::optional<uint32_t> ProverPool::find_owner(uint32_t prover_index) const {
   return std::nullopt;
 }
 
+bool ProverPool::has_prover_link(uint32_t producer_index) const {
+  if (producer_index == context_.self_index) return count_connected_threads() > 0;
+  return std::ssize(context_.peers.get_status(producer_index).absent_prover_indexes) <
+         std::ranges::count(context_.chain->membership.provers, false, &ProverMember::is_vacant);
+}
+
 bool ProverPool::are_serving_producers_cut_off() const {
-  const auto prover_count = std::ranges::count(context_.chain->membership.provers, false, &ProverMember::is_vacant);
   bool has_serving_producer = false;
   for (const uint32_t index : context_.chain->leader_candidates) {
     if (!context_.peers.is_serving(index)) continue;
-    if (index == context_.self_index ||
-        std::ssize(context_.peers.get_status(index).absent_prover_indexes) < prover_count)
-      return false;
+    if (index == context_.self_index || has_prover_link(index)) return false;
     has_serving_producer = true;
   }
   return has_serving_producer;

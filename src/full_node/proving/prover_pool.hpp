@@ -78,6 +78,8 @@ class ProverPool {
   /// Describes the threads that the producer at `owner_index` offers.
   ProverReport compute_report(uint32_t owner_index) const;
   uint32_t count_connected_threads() const;
+  /// Returns true if the producer reaches a prover. For another producer, this follows from its last status.
+  bool has_prover_link(uint32_t producer_index) const;
   /// Returns true if only other producers serve, and none of them reaches a prover. This one then owns all provers.
   bool are_serving_producers_cut_off() const;
   /// Returns true if an owned prover is connected and not late.

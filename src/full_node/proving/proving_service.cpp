@@ -28,6 +28,7 @@ ProvingService::ProvingService(const Dependencies& dependencies)
 
 void ProvingService::start_view(View view, uint32_t leader_index) {
   leader_index_ = leader_index;
+  leader_connected_time_ = context_.holder.get_time();
   view_ = view;
   scheduler_.reset();
   table_.start_view();
@@ -51,16 +52,21 @@ void ProvingService::note_progress() {
   probe_.reset();
 }
 
+bool ProvingService::needs_prover_link(uint32_t producer_index) const {
+  const PeerTable& peers = context_.holder.peers;
+  const auto offers_provers = [&](uint32_t index) {
+    return index != producer_index && peers.is_live(index) && peers.get_status(index).prover_thread_count > 0;
+  };
+  return peers.is_live(producer_index) && !provers_.has_prover_link(producer_index) &&
+         std::ranges::any_of(context_.holder.chain->leader_candidates, offers_provers);
+}
+
 void ProvingService::handle_tick() {
   provers_.handle_tick();
   table_.handle_tick();
   const HolderContext& holder = context_.holder;
-  const auto offers_provers = [&](uint32_t index) {
-    return index != holder.self_index && holder.peers.is_live(index) &&
-           holder.peers.get_status(index).prover_thread_count > 0;
-  };
-  if (provers_.count_connected_threads() > 0 || std::ranges::none_of(holder.chain->leader_candidates, offers_provers))
-    connected_time_ = holder.get_time();
+  if (!needs_prover_link(holder.self_index)) connected_time_ = holder.get_time();
+  if (!needs_prover_link(leader_index_)) leader_connected_time_ = holder.get_time();
   proofs_.evict_fork_proofs([this](const BlockKey& key) { return context_.pipeline.find_block(key) != nullptr; });
   const Height oldest_height = get_proven_height() + 1;
   if (!scheduler_ && context_.holder.get_time() - progress_time_ > stall_timeout_min &&
@@ -232,6 +238,10 @@ bool ProvingService::is_leader_stalling() const {
 
 bool ProvingService::is_cut_off_from_provers() const {
   return context_.holder.get_time() - connected_time_ > stall_timeout_min;
+}
+
+bool ProvingService::is_leader_cut_off_from_provers() const {
+  return view_ != 0 && context_.holder.get_time() - leader_connected_time_ > 2 * stall_timeout_min;
 }
 
 std::vector<uint32_t> ProvingService::list_absent_provers() const {

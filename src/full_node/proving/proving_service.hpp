@@ -69,6 +69,9 @@ class ProvingService {
   /// Returns true if this producer has long had no link to a prover, while another has one. A leader needs one to
   /// merge.
   bool is_cut_off_from_provers() const;
+  /// The same for the leader, after twice that time. The leader reports it sooner, unless it also lacks a link to every
+  /// producer that has a prover.
+  bool is_leader_cut_off_from_provers() const;
   bool are_serving_producers_cut_off() const { return provers_.are_serving_producers_cut_off(); }
   bool has_leases() const { return worker_.has_leases(); }
   /// Returns the provers to which this producer has no link. An archive has no such links, so it returns those that
@@ -81,6 +84,8 @@ class ProvingService {
   Status handle_grant(uint32_t sender_index, const LeaseGrant& grant);
   void apply_grant(const LeaseGrant& grant);
   void note_progress();
+  /// Returns true if the producer is live and reaches no prover, while another one offers provers.
+  bool needs_prover_link(uint32_t producer_index) const;
   /// Sends a CommitReport if another producer could lend its provers to this one.
   void report_committed_height();
   void update_proven_height();
@@ -108,6 +113,8 @@ class ProvingService {
   TimePoint progress_time_;
   /// The last time that this producer had a prover, or that no other producer offered one.
   TimePoint connected_time_ = progress_time_;
+  /// The same for the leader. It is at least the start of the view.
+  TimePoint leader_connected_time_ = progress_time_;
 };
 
 }  // namespace proofledger

@@ -53,6 +53,13 @@ TEST_F(LeaderWithoutProversTest, OnlyProducerThatReachesTheProversTakesTheLead) 
   cluster.finish();
 }
 
+TEST_F(LeaderWithoutProversTest, LeaderWithoutALinkToThatProducerIsReplaced) {
+  ClusterMember& producer = get_successor(2);
+  cluster.get_network().partition({&cluster.get_leader().host}, {&producer.host});
+  expect_progress_with_prover_links_of(producer);
+  cluster.finish();
+}
+
 TEST_F(LeaderWithoutProversTest, DegradedProducerKeepsProversThatNoOtherReaches) {
   ClusterMember& producer = get_successor(2);
   const auto set_latency = [&](DurationRange latency) {
