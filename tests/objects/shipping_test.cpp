@@ -124,6 +124,16 @@ TEST_F(ShippingTest, LostHeadHidesNoShippedBlock) {
   EXPECT_THAT(download().error().message, testing::HasSubstr("the head " + format_header_name(holder.get_name(10))));
 }
 
+TEST_F(ShippingTest, AdviceForADamagedHeadOmitsNoShippedBlock) {
+  holder.append_blocks(10);
+  ship_chain(holder);
+  holder.append_blocks(5);
+  BlockShipper& shipper = holder.create_shipper(get_store());
+  ASSERT_TRUE(holder.ship_all_blocks(shipper));
+  get_store().objects.at(shipper.get_head_key()).clear();
+  EXPECT_THAT(download().error().message, testing::EndsWith("--head " + format_header_name(holder.get_name(15))));
+}
+
 TEST_F(ShippingTest, GenerationWithoutAHeadNeedsAChoice) {
   holder.append_blocks(10);
   ship_chain(holder);
@@ -134,6 +144,28 @@ TEST_F(ShippingTest, GenerationWithoutAHeadNeedsAChoice) {
   EXPECT_EQ(get_error_code(download()), "history_forked");
   for (const Height height : {10, 111})
     EXPECT_EQ(download({.head = holder.get_name(height)}).value().last_header.height, height);
+}
+
+TEST_F(ShippingTest, StartWhoseHeadWasNeverWrittenDiffersFromOneWhoseHeadIsLost) {
+  holder.append_blocks(10);
+  holder.start_generation({.number = 7, .lock_height = 10});
+  const std::array generations{Generation{7}};
+  // The shipper has a head of generation 7 below the start, or none.
+  for (const bool has_own_head : {true, false}) {
+    // The writes are the block, the split marker, the run, the head and the published marker.
+    for (uint64_t write_count = 0; write_count < 5; ++write_count) {
+      get_store().objects.clear();
+      ASSERT_TRUE(holder.create_shipper(get_store()).ship_next_blocks(10, {}));
+      BlockShipper& shipper = holder.create_shipper(get_store());
+      ASSERT_TRUE(!has_own_head || shipper.ship_next_blocks(10, generations));
+      get_store().remaining_write_count = write_count;
+      EXPECT_FALSE(shipper.ship_next_blocks(11, generations));
+      EXPECT_EQ(download().value().last_header.height, write_count < 4 ? 10 : 11);
+      ASSERT_EQ(shipper.ship_next_blocks(11, generations).value(), 11);
+      get_store().objects.erase(shipper.get_head_key());
+      EXPECT_EQ(get_error_code(download()), "history_forked");
+    }
+  }
 }
 
 TEST_F(ShippingTest, DownloadKeepsTheBlocksAfterTheLastCertificate) {

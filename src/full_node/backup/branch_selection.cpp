@@ -11,12 +11,17 @@ namespace {
 
 using ChainHeads = std::set<ChainHead, std::greater<>>;
 
-/// Adds every readable head to `heads`, and returns the last failure.
-Status collect_heads(const ObjectStores& stores, const ObjectKeys& keys, ChainHeads& heads) {
+/// Adds every readable head to `heads`, and each store that answers to `listed_stores`. Returns the last failure.
+Status collect_heads(const ObjectStores& stores, const ObjectKeys& keys, ChainHeads& heads,
+                     ObjectStores& listed_stores) {
   Status status;
   for (const auto& store : stores) {
     const auto names = store->list_objects(keys.get_head_prefix());
-    if (!names) status = tl::unexpected(names.error());
+    if (names) {
+      listed_stores.push_back(store);
+    } else {
+      status = tl::unexpected(names.error());
+    }
     for (const std::string& name : names.value_or(std::vector<std::string>())) {
       const auto head = read_verified_object(*store, keys.get_head_prefix() + name, decode_object<ChainHead>);
       if (head) {
@@ -149,6 +154,19 @@ Result<std::vector<HeaderName>> trace_continuation(const ObjectStores& stores, c
   return names;
 }
 
+/// Returns false if the run `name` has a split marker, and no store of `run_stores` has had a head that names it.
+Result<bool> can_end_download(const ObjectStores& run_stores, const ObjectKeys& keys, const HeaderName& name) {
+  bool has_split_marker = false;
+  for (const auto& store : run_stores) {
+    Result<bool> is_published = store->has_object(keys.get_published_key(name));
+    if (!is_published || *is_published) return is_published;
+    const Result<bool> is_marked = store->has_object(keys.get_split_key(name));
+    PROOFLEDGER_RETURN_IF_ERROR(is_marked);
+    has_split_marker |= *is_marked;
+  }
+  return !has_split_marker;
+}
+
 /// A shipper writes a run before its head, and a store can lose or hide a head.
 Result<Branch> follow_unlisted_runs(const ObjectStores& stores, const ObjectKeys& keys, Branch branch) {
   const HeaderName head = branch.run_names.back();
@@ -170,9 +188,9 @@ Result<Branch> follow_unlisted_runs(const ObjectStores& stores, const ObjectKeys
     if (!timestamp_ms) return add_advice(timestamp_ms.error());
     // Such as one of a chain that a restore has lost.
     if (*timestamp_ms < *head_timestamp_ms) continue;
-    const Result<bool> splits_recovery = run_stores.front()->has_object(keys.get_split_key(name));
-    PROOFLEDGER_RETURN_IF_ERROR(splits_recovery);
-    if (*splits_recovery) continue;
+    const Result<bool> can_end = can_end_download(run_stores, keys, name);
+    PROOFLEDGER_RETURN_IF_ERROR(can_end);
+    if (!*can_end) continue;
     const auto names = trace_continuation(stores, keys, head, name);
     if (!names) return add_advice(names.error());
     if (names->empty())
@@ -188,22 +206,27 @@ Result<Branch> follow_unlisted_runs(const ObjectStores& stores, const ObjectKeys
 Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& chain, std::optional<HeaderName> head) {
   const ObjectKeys keys(chain.chain_id);
   ChainHeads heads;
-  const Status listing_status = collect_heads(stores, keys, heads);
+  ObjectStores listed_stores;
+  const Status listing_status = collect_heads(stores, keys, heads, listed_stores);
   if (head) return read_branch(stores, chain, *head, heads);
+  const auto find_newest_branch = [&] {
+    return read_newest_branch(stores, chain, heads).and_then([&](Branch branch) {
+      return follow_unlisted_runs(listed_stores, keys, std::move(branch));
+    });
+  };
+  std::string advice = "; --head takes the name of any run under headers/";
   if (!listing_status) {
-    std::string advice;
     if (!heads.empty()) {
-      const auto branch = read_newest_branch(stores, chain, heads);
+      const auto branch = find_newest_branch();
       advice = branch ? "; to take the newest readable one, pass --head " + format_header_name(branch->run_names.back())
                       : ". Among the others, " + branch.error().message;
     }
     return make_error(listing_status.error().code, "{}. Without it, the newest head is unknown{}",
                       listing_status.error().message, advice);
   }
-  if (heads.empty()) return make_error("history_missing", "no store has an object under {}", keys.get_head_prefix());
-  return read_newest_branch(stores, chain, heads).and_then([&](Branch branch) {
-    return follow_unlisted_runs(stores, keys, std::move(branch));
-  });
+  if (heads.empty())
+    return make_error("history_missing", "no store has an object under {}{}", keys.get_head_prefix(), advice);
+  return find_newest_branch();
 }
 
 }  // namespace proofledger

@@ -80,6 +80,18 @@ bool BlockShipper::splits_recovery(Height height, Height final_height, std::span
   });
 }
 
+bool BlockShipper::may_need_new_head(Height last_height, uint64_t generation) const {
+  if (generation == 0) return false;
+  if (written_head_.generation < generation) return true;
+  const BlockReader read_block = [this](const BlockKey& key) { return chain_.block_store.fetch_block(key, 1); };
+  for (Height height = shipped_name_->height + 1; height <= last_height; ++height) {
+    const auto start = chain_.header_store.read_header(height).and_then(
+        [&](const BlockHeader& header) { return read_generation_start(header, read_block); });
+    if (!start || *start) return true;
+  }
+  return false;
+}
+
 Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<const Generation> generations,
                                               std::span<const HeightRange> lost_ranges) {
   // Readers skip an unreachable store, and at height 0 the rest sends no request.
@@ -94,21 +106,22 @@ Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<con
     const std::lock_guard lock(head_mutex_);
     written_head_.name = {};
   }
+  const uint64_t generation = generations.empty() ? 0 : generations.back().number;
   bool is_head_allowed = false;
   while (!is_head_allowed && shipped_name_->height < final_height) {
     const Height last_height =
         std::min({final_height, shipped_name_->height + object_step_block_count,
                   round_down_to_object_segment(shipped_name_->height) + object_segment_height_count});
     is_head_allowed = !splits_recovery(last_height, final_height, generations);
+    has_unpublished_start_ = has_unpublished_start_ || may_need_new_head(last_height, generation);
     const Status status = read_header_name(last_height).and_then([&](const HeaderName& name) {
-      return ship_run(name, lost_ranges, is_head_allowed);
+      return ship_run(name, lost_ranges, !is_head_allowed || has_unpublished_start_);
     });
     // Another holder may ship what this one lacks.
     if (!status && status.error().code == "shipping_blocked") shipped_name_.reset();
     PROOFLEDGER_RETURN_IF_ERROR(status);
   }
   if (splits_recovery(shipped_name_->height, final_height, generations)) return written_head_.name.height;
-  const uint64_t generation = generations.empty() ? 0 : generations.back().number;
   const ChainHead head{std::max(generation, written_head_.generation), *shipped_name_};
   if ((head != written_head_ || is_head_lost_) && head.name.height != 0) {
     PROOFLEDGER_RETURN_IF_ERROR(write_object(head_key_, seal_object(encode(head))));
@@ -116,11 +129,15 @@ Result<Height> BlockShipper::ship_next_blocks(Height final_height, std::span<con
     const std::lock_guard lock(head_mutex_);
     written_head_ = head;
   }
+  if (has_unpublished_start_ && head.name.height != 0) {
+    PROOFLEDGER_RETURN_IF_ERROR(write_object(keys_.get_published_key(head.name), seal_object({})));
+    has_unpublished_start_ = false;
+  }
   return shipped_name_->height;
 }
 
 Status BlockShipper::ship_run(const HeaderName& last_name, std::span<const HeightRange> lost_ranges,
-                              bool is_head_allowed) {
+                              bool needs_split_marker) {
   const Result<bool> is_shipped = has_run(last_name);
   PROOFLEDGER_RETURN_IF_ERROR(is_shipped);
   if (!*is_shipped) {
@@ -140,7 +157,7 @@ Status BlockShipper::ship_run(const HeaderName& last_name, std::span<const Heigh
       return write_object(keys_.get_gap_key(key), seal_object({}));
     };
     PROOFLEDGER_RETURN_IF_ERROR(run_fallible_tasks(pool_, last_name.height - shipped_name_->height, ship_block));
-    if (!is_head_allowed) PROOFLEDGER_RETURN_IF_ERROR(write_object(keys_.get_split_key(last_name), seal_object({})));
+    if (needs_split_marker) PROOFLEDGER_RETURN_IF_ERROR(write_object(keys_.get_split_key(last_name), seal_object({})));
     PROOFLEDGER_RETURN_IF_ERROR(upload_run(first_height, last_name));
   }
   shipped_name_ = last_name;

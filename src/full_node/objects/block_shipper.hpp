@@ -64,9 +64,11 @@ class BlockShipper {
   Height find_start_end(const Generation& generation, Height final_height);
   /// Returns true if `height` is above the lock of a generation that retires wallets, and lacks its certified start.
   bool splits_recovery(Height height, Height final_height, std::span<const Generation> generations);
+  /// Returns true if the blocks after shipped_name_ up to `last_height` may follow a start that no head includes.
+  bool may_need_new_head(Height last_height, uint64_t generation) const;
   Result<HeaderRun> read_local_run(Height first_height, Height last_height) const;
   /// Ships the blocks after shipped_name_ up to `last_name`, and then their run.
-  Status ship_run(const HeaderName& last_name, std::span<const HeightRange> lost_ranges, bool is_head_allowed);
+  Status ship_run(const HeaderName& last_name, std::span<const HeightRange> lost_ranges, bool needs_split_marker);
   Status upload_block(const BlockKey& key);
   /// Uploads the run that ends at `last_name`. It starts at `first_height` unless it ends a segment.
   Status upload_run(Height first_height, const HeaderName& last_name);
@@ -84,6 +86,8 @@ class BlockShipper {
   const std::string head_key_;
   WorkerPool pool_{object_request_count_max};
   std::optional<HeaderName> shipped_name_;
+  /// True from may_need_new_head() until the next head and its published marker are written.
+  bool has_unpublished_start_ = false;
   /// Only ship_next_blocks() changes `written_head_`, and reads it without this.
   mutable std::mutex head_mutex_;
   ChainHead written_head_;

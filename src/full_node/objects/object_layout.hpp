@@ -75,8 +75,13 @@ class ObjectKeys {
   std::string get_run_key(const HeaderName& name) const;
   /// Covers the runs that end in the segment of `height`.
   std::string get_run_prefix(Height height) const;
-  /// This object marks a run that is between a recovery's lock and its start, and so must not become a head.
+  /// This object marks a run at which no download may end until a head has named it: one between a recovery's lock and
+  /// its start, which gets no head, or one that may be the first of a generation.
   std::string get_split_key(const HeaderName& name) const { return root_ + "splits/" + format_header_name(name); }
+  /// This object shows that a head has named a run with a split marker.
+  std::string get_published_key(const HeaderName& name) const {
+    return root_ + "published/" + format_header_name(name);
+  }
   std::string get_gap_prefix() const { return root_ + "gaps/"; }
   /// This object marks a block that every holder had lost when its run was written.
   std::string get_gap_key(const BlockKey& key) const {
