@@ -117,9 +117,14 @@ class WorkbookWriterTest(PayoutTestCase):
         self.assert_paid_exactly(ROWS)
 
     def test_footer_whose_uncomputed_formula_states_a_unit_is_refused(self):
-        for formula in '="Amounts in "&"EUR"', '=SUM(C3:C4)&" EUR"', "=Units!A1", '=TEXT(SUM(C3:C4),"0 €")':
+        for formula in '="Amounts in "&"EUR"', '=SUM(C3:C4)&" EUR"', "=Units!A1", '=TEXT(SUM(C3:C4),"0 €")', "=+A1":
             self.assert_refused(self.write_with_cell("D5", formula), "D5 may state a unit, and is a formula")
         self.assert_paid_exactly([])
+
+    def test_footer_whose_uncomputed_formula_is_a_number_is_accepted(self):
+        for formula in "=sum(C3:C4)", "= +SUM(C3:C4)", '=SUMIF(C3:C4,">0")', "=SUMPRODUCT(C3:C4)", "=$C$3 + C4":
+            self.pay_workbook(self.write_with_cell("C5", formula))
+        self.assert_paid_exactly(ROWS)
 
     def test_title_whose_conditional_format_states_a_unit_is_refused(self):
         def write_with_rule(cell_range):

@@ -255,6 +255,17 @@ TEST_F(PayoutFileTest, UnitThatTheCldrLacksIsRefused) {
   }
 }
 
+TEST_F(PayoutFileTest, NumberInThePositionOfAUnitIsRefused) {
+  profile.ignored_texts = {"Currency code"};
+  const std::string table = "id,recipient,amount\na,2,5\n";
+  for (const char* text : {"Currency: 978", "Currency,,978", "Currency code,,978", "Amounts in,,1000", "Amounts in 0.1",
+                           "Currency: SUM"}) {
+    for (const std::string& file : {text + ("\n" + table), table + text})
+      EXPECT_THAT(read_rows(file, 1, 500), StartsWith("error currency_mismatch")) << file;
+  }
+  EXPECT_EQ(read_rows("Payroll in March 2027\n" + table + "Total in USD,,5", 1, 500), "a>2:500");
+}
+
 TEST_F(PayoutFileTest, IgnoredTextAcknowledgesOnlyItsOwnLine) {
   const std::string table = "id,recipient,amount\na,2,5\n";
   for (const std::string text :
@@ -320,9 +331,20 @@ TEST_F(PayoutFileTest, TotalsRowIsRefusedDespiteControlValuesThatIncludeIt) {
     EXPECT_TRUE(read_file(std::string("id,recipient,amount\na,2,5\nb,3,6\n") + row, 3, 2200)) << row;
 }
 
+TEST_F(PayoutFileTest, SubtotalsAreRefusedDespiteControlValuesThatIncludeThem) {
+  const std::string text = "id,recipient,amount\nI-1,2,5\nI-2,3,6\nSales Total,5,11\nI-3,4,1\nI-4,5,2\nSumme,9,3\n";
+  EXPECT_FALSE(read_file(text, 6, 2800));
+  EXPECT_THAT(row_errors, ElementsAre(Pair(4, "address_invalid"), Pair(7, "address_invalid")));
+  EXPECT_TRUE(read_file("id,recipient,amount\nAna,2,1\nBob,3,1\nEve,4,2\nI-1,5,7\nbonus,5,7", 5, 1800));
+}
+
 TEST_F(PayoutFileTest, MisreadFileIsRefusedDespiteControlValuesFromTheSameReading) {
-  const bool is_accepted = read_file("id,recipient,amount,reference\na,7,1,250", 1, 100).has_value();
-  expect_known_failure("control values from a misread file confirm the misreading", [&] { EXPECT_FALSE(is_accepted); });
+  for (const auto& [text, row_count, total] : {std::tuple("id,recipient,amount,reference\na,7,1,250", 1, 100),
+                                               {"id,recipient,amount\na,2,5\nb,3,6\nTotal 2027,8,11", 3, 2200}}) {
+    const bool is_accepted = read_file(text, row_count, total).has_value();
+    expect_known_failure("control values from a misread file confirm the misreading",
+                         [&] { EXPECT_FALSE(is_accepted); });
+  }
 }
 
 TEST_F(PayoutFileTest, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {

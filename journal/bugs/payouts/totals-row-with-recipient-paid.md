@@ -10,5 +10,5 @@
 
 **Test.** `TotalsRowIsRefusedDespiteControlValuesThatIncludeIt`; its first file was an expected failure.
 
-**What remains.** A subtotal passes under such control values. So does `a,7,1,250` under the header `id,recipient,amount,reference`: every spreadsheet shows the amount 1 and the reference 250, which is
+**What remains.** [Some subtotals](subtotal-with-plain-recipient-paid.md) pass under such control values. So does `a,7,1,250` under the header `id,recipient,amount,reference`: every spreadsheet shows the amount 1 and the reference 250, which is
 also an ordinary row. `MisreadFileIsRefusedDespiteControlValuesFromTheSameReading` keeps that as an expected failure.

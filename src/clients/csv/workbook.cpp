@@ -3,6 +3,7 @@
 #include <unicode/unistr.h>
 
 #include <bitset>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 #include <map>
@@ -68,11 +69,17 @@ bool is_string_text(std::string_view path) {
   return path == "/t" || path == "/r/t";
 }
 
-/// Of the operators that can follow a numeric function, only & yields a text.
+/// Of the operators that can follow a numeric function or an arithmetic operator, only & yields a text.
 bool is_total_formula(std::string_view formula) {
-  constexpr std::array function_names{"SUM", "SUBTOTAL", "COUNT", "COUNTA", "ROUND"};
-  return formula.find('&') == std::string_view::npos &&
-         std::ranges::count(function_names, formula.substr(0, formula.find('('))) != 0;
+  constexpr std::array function_names{"SUM", "SUMIF", "SUMIFS", "SUMPRODUCT", "SUBTOTAL", "COUNT", "COUNTA", "ROUND"};
+  formula.remove_prefix(std::min(formula.find_first_not_of(" +"), formula.size()));
+  // It ends the first function name or cell reference.
+  const size_t offset = formula.find_first_of("(+-*/\"'[{");
+  if (offset == std::string_view::npos || formula.find('&') != std::string_view::npos) return false;
+  if (formula[offset] != '(') return std::string_view("+-*/").find(formula[offset]) != std::string_view::npos;
+  return std::ranges::any_of(function_names, [&](std::string_view name) {
+    return boost::iequals(formula.substr(0, offset), name, std::locale::classic());
+  });
 }
 
 /// Passes the start of each element of a small part to a function.

@@ -318,15 +318,24 @@ class PayoutFileReader {
   /// A spreadsheet's totals row can have a label as its id, and a sum or a count as its recipient.
   void report_totals_row() {
     if (!options_.has_control_values || label_line_numbers_.empty() || file_.index.get_row_count() < 3) return;
+    // Of the rows since the last one with a label.
+    Amount group_amount = 0;
+    uint32_t group_row_count = 0;
     file_.rows.visit_rows([&](const PayoutRow& row) {
-      if (row.amount != options_.total_amount - row.amount ||
-          !std::ranges::binary_search(label_line_numbers_, row.line_number))
+      if (!std::ranges::binary_search(label_line_numbers_, row.line_number)) {
+        group_amount += row.amount;
+        ++group_row_count;
         return;
-      errors_.add_error(row.line_number,
-                        {"address_invalid",
-                         fmt::format("id {:?} has the sum of all other rows, so it may be a total; delete the row, or "
-                                     "if it is a payment, write its recipient as {}",
-                                     row.key, format_address(row.recipient))});
+      }
+      const bool is_subtotal = group_row_count >= 2 && row.amount == group_amount;
+      group_amount = 0;
+      group_row_count = 0;
+      if (!is_subtotal && row.amount != options_.total_amount - row.amount) return;
+      errors_.add_error(
+          row.line_number,
+          {"address_invalid", fmt::format("id {:?} has the sum of other rows, so it may be a total; delete the row, or "
+                                          "if it is a payment, write its recipient as {}",
+                                          row.key, format_address(row.recipient))});
     });
   }
 

@@ -9,11 +9,14 @@
 namespace proofledger {
 namespace {
 
-/// No sequence of these states a unit. A word that is missing here costs an --ignore-text, never a wrong payment.
+/// No sequence of these states a unit, except "sum" after a unit prefix. A word that is missing here costs an
+/// --ignore-text, never a wrong payment.
 constexpr auto neutral_words = std::to_array<std::string_view>(
     {"amount", "amounts", "currency", "for",    "gross",  "in",       "net",       "pay",      "payment",  "payments",
      "payout", "payroll", "salaries", "salary", "sum",    "subtotal", "total",     "january",  "february", "march",
      "april",  "may",     "june",     "july",   "august", "october",  "september", "november", "december"});
+/// A number after one of these may be a scale or a numeric currency code, such as 978.
+constexpr auto unit_prefixes = std::to_array<std::string_view>({"ccy", "code", "currency", "in", "unit", "units"});
 constexpr std::u16string_view neutral_punctuation = u" .,:;-_/()";
 
 /// Returns valid UTF-8 in which one space replaces each run of white space and control characters.
@@ -57,8 +60,9 @@ UnitCheck::UnitCheck(const Currency& currency, const CsvFields& ignored_texts)
   for (const std::string& text : ignored_texts) ignored_texts_.insert(fold_text(text));
 }
 
-bool UnitCheck::is_neutral_text(std::string_view text, bool is_total) const {
+bool UnitCheck::is_neutral_text(std::string_view text, bool is_total, bool& follows_unit_prefix) const {
   const icu::UnicodeString characters = normalize_text(text);
+  bool is_neutral = true;
   const auto is_punctuation = [](char16_t character) { return neutral_punctuation.find(character) != SIZE_MAX; };
   for (int32_t offset = 0; offset < characters.length();) {
     if (is_punctuation(characters[offset])) {
@@ -69,25 +73,30 @@ bool UnitCheck::is_neutral_text(std::string_view text, bool is_total) const {
            ++offset) {
         if (is_ascii_digit(characters[offset])) digits += static_cast<char>(characters[offset]);
       }
-      if (!is_total && may_be_scale(digits)) return false;
+      if (std::exchange(follows_unit_prefix, false) || (!is_total && may_be_scale(digits))) is_neutral = false;
     } else {
       const int32_t start = offset;
       while (offset < characters.length() && !is_punctuation(characters[offset]) && !is_ascii_digit(characters[offset]))
         ++offset;
       const std::string word = convert_to_utf8(icu::UnicodeString(characters, start, offset - start));
-      if (!parser_.names_currency(word) && std::ranges::count(neutral_words, fold_text(word)) == 0) return false;
+      const std::string folded_word = fold_text(word);
+      const bool is_neutral_word =
+          std::ranges::count(neutral_words, folded_word) != 0 && !(follows_unit_prefix && folded_word == "sum");
+      if (!is_neutral_word && !parser_.names_currency(word)) is_neutral = false;
+      follows_unit_prefix = std::ranges::count(unit_prefixes, folded_word) != 0;
     }
   }
-  return true;
+  return is_neutral;
 }
 
 Status UnitCheck::check_fields(std::span<const std::string> fields, std::optional<size_t> amount_index) const {
   std::string text;
+  bool follows_unit_prefix = false;
   for (size_t index = 0; index < fields.size(); ++index) {
     const std::string& field = fields[index];
     const bool is_total = index == amount_index && (parser_.read_amount(field, '.').is_well_formed ||
                                                     parser_.read_amount(field, ',').is_well_formed);
-    if (!field.empty() && !is_neutral_text(field, is_total)) text.append(" ").append(field);
+    if (!field.empty() && !is_neutral_text(field, is_total, follows_unit_prefix)) text.append(" ").append(field);
   }
   if (text.empty() || ignored_texts_.contains(fold_text(text))) return {};
   text = convert_to_utf8(normalize_text(text));

@@ -18,7 +18,8 @@ class UnitCheck {
   Status check_fields(std::span<const std::string> fields, std::optional<size_t> amount_index = std::nullopt) const;
 
  private:
-  bool is_neutral_text(std::string_view text, bool is_total) const;
+  /// `follows_unit_prefix` carries the state of the last word from one field of a line to the next.
+  bool is_neutral_text(std::string_view text, bool is_total, bool& follows_unit_prefix) const;
 
   Currency currency_;
   AmountParser parser_;
