@@ -111,7 +111,7 @@ void SubmissionForwarder::update() {
   for (Batch& batch : due_batches) {
     remove_answered_transactions(batch);
     if (batch.transactions.empty()) continue;
-    resent_total_ += sum_weights(batch.transactions);
+    resent_total_ += batch.transactions.size();
     penalty_end_times_[batch.holder_index] = now + loss_penalty;
     send_batch(std::move(batch));
   }

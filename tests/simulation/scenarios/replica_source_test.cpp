@@ -155,6 +155,17 @@ TEST_F(ReplicaSourceTest, SubmissionThatAHolderDropsGoesToAnother) {
   EXPECT_THAT(client.refusal_reasons, IsEmpty());
 }
 
+TEST_F(ReplicaSourceTest, RetryCounterCountsAnAtomicTransferOnce) {
+  faults.accept_request = [](uint32_t holder_index, Channel channel, ByteSpan) {
+    return holder_index != liar_index || channel != Channel::client;
+  };
+  const AtomicTransfer operation{std::vector(16, Leg{5, 6, 1})};
+  client.send_request(
+      SubmitRequest{{sign_test_transaction(cluster.get_chain().chain_id, {5, Nonce{1} << 21, UINT64_MAX, operation})}});
+  wait_for_receipts(1, 3s);
+  EXPECT_EQ(replica.get_number("forwarding_retries_total"), 1);
+}
+
 TEST_F(ReplicaSourceTest, PermanentRefusalOfAHolderReachesTheClientAsRetryable) {
   std::vector<Transaction> transactions;
   faults.accept_request = [&](uint32_t, Channel channel, ByteSpan message) {
