@@ -10,7 +10,7 @@ Then the pause ends, and a running write stops yielding. At twice that, the hold
 **Test.** `IdsBehindAStalledSnapshotAreBounded`. The end of the pause has no test, and the peak was not run again.
 
 **Cost.** Above about 100,000 random keys a second, holders write for more than a quarter of the time, which [raised the p99](../../decisions/storage/catch-up-under-load.md) on a shared disk.
-A holder whose write stalls falls behind instead of growing.
+A holder whose write stalls falls behind instead of growing. While two of four did, payments stopped.
 
 **What still does not level off**, all calculated. `FlushedIdsOfManyWalletsFitTheIdBuffer` is expected to fail for the first.
 

@@ -87,7 +87,12 @@ void SnapshotTaker::count_block(const Block& block) {
   }
   const auto cost = static_cast<int64_t>(sum_resource_weights(block.transactions) + fixed_cost);
   remaining_cost_ -= cost;
+  const bool was_waiting = must_finalization_wait();
   unsaved_cost_ += cost;
+  if (!was_waiting && must_finalization_wait()) {
+    dependencies_.runtime.logger.warn("finalizing no blocks until the snapshot of height {} is written to {}",
+                                      current_->height, dependencies_.directory.string());
+  }
 }
 
 int64_t SnapshotTaker::get_overdue_cost() const {

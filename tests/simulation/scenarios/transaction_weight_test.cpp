@@ -1,5 +1,7 @@
 // Work that costs more than the transactions that cause it: imported ids, and the expiries of reservations.
 
+#include <spdlog/sinks/ringbuffer_sink.h>
+
 #include "ordering/resource_weight.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 #include "support/test_ledger.hpp"
@@ -73,10 +75,15 @@ TEST_F(ImportedIdsTest, IdsBehindAStalledSnapshotAreBounded) {
   holder.host.settings.adjust_job_duration = [](std::string_view queue_name, Duration duration) {
     return queue_name == "snapshot" ? Duration(60s) : duration;
   };
+  const auto log_sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+  holder.host.get_logger().sinks() = {log_sink};
+  holder.host.get_logger().set_level(spdlog::level::warn);
   const uint64_t initial_count = holder.get_number("finalized_transfers_total");
   while (id_count < 120 * imported_id_count_max) wait_until_applied(submit_import());
   // An interval, and twice the lowest overdue cost.
   EXPECT_LE(holder.get_number("finalized_transfers_total") - initial_count, 5 + 100);
+  EXPECT_THAT(log_sink->last_formatted(),
+              testing::Contains(testing::HasSubstr("finalizing no blocks until the snapshot of height")).Times(1));
 
   holder.host.settings.adjust_job_duration = {};
   const Height height = cluster.get_finalized_height();
