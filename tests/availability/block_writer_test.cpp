@@ -8,17 +8,21 @@
 namespace proofledger {
 namespace {
 
-TEST(BlockWriterTest, WaitForSpaceRetainsNoBlockOfAReplacedTree) {
+class BlockWriterTest : public testing::Test {
+ protected:
   const TestChain chain;
   const Hash& chain_id = chain.get_context().chain_id;
-  Simulator simulator(1);
-  auto& host = simulator.add_host(make_producer_id(0));
+  Simulator simulator{1};
+  SimulatedHost& host = simulator.add_host(make_producer_id(0));
   Runtime& runtime = host.start_runtime();
   const SigningKey key = chain.get_signing_key(make_producer_id(0));
-  PeerTable peers(runtime, 4, 0);
+  PeerTable peers{runtime, 4, 0};
   const HolderContext context{runtime, chain.get_shared_context(), 0, key, peers, [] {}};
-  BlockTree tree({0, chain_id});
-  const auto store = BlockStore::open(runtime.file_system, "/blocks", chain_id, 16).value();
+  BlockTree tree{BlockKey{0, chain_id}};
+  const std::unique_ptr<BlockStore> store = BlockStore::open(runtime.file_system, "/blocks", chain_id, 16).value();
+};
+
+TEST_F(BlockWriterTest, WaitForSpaceRetainsNoBlockOfAReplacedTree) {
   BlockWriter writer(context, *store, tree, "/blocks");
   host.get_file_system().set_capacity(uint64_t{32} << 20);
 
@@ -44,17 +48,7 @@ TEST(BlockWriterTest, WaitForSpaceRetainsNoBlockOfAReplacedTree) {
   EXPECT_TRUE(store->read_block(next_block->block->get_key()));
 }
 
-TEST(BlockWriterTest, DroppedBlocksWaitForTheChainAndAreNotWrittenOnceItIsFinal) {
-  const TestChain chain;
-  const Hash& chain_id = chain.get_context().chain_id;
-  Simulator simulator(1);
-  auto& host = simulator.add_host(make_producer_id(0));
-  Runtime& runtime = host.start_runtime();
-  const SigningKey key = chain.get_signing_key(make_producer_id(0));
-  PeerTable peers(runtime, 4, 0);
-  const HolderContext context{runtime, chain.get_shared_context(), 0, key, peers, [] {}};
-  BlockTree tree({0, chain_id});
-  const auto store = BlockStore::open(runtime.file_system, "/blocks", chain_id, 16).value();
+TEST_F(BlockWriterTest, DroppedBlocksWaitForTheChainAndAreNotWrittenOnceItIsFinal) {
   BlockWriter writer(context, *store, tree);
   host.settings.adjust_job_duration = [](std::string_view, Duration) { return Duration(1s); };
   const auto append_block = [&](const BlockKey& parent, uint64_t timestamp_ms) {

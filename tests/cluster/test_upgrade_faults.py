@@ -17,6 +17,12 @@ class UpgradeFaultTest(UpgradeTestCase):
     def request_standby(self, name, change, is_valid=True):
         return call_operation(self.cluster.get_node(name)["url"], "startStandby", change, is_valid)
 
+    def prepare_activation(self):
+        """Starts a cluster that has installed NEXT_RELEASE. Returns the path of its signed activation."""
+        self.start_cluster(validators=4, provers=1)
+        self.install_until_reported()
+        return self.create_signed_change(activate_release=NEXT_RELEASE)
+
     def create_crashing_programs(self):
         """Returns programs that pass their check, and then exit."""
         directory = self.get_path("crashing")
@@ -75,9 +81,7 @@ class UpgradeFaultTest(UpgradeTestCase):
         return lambda: path.write_bytes(content)
 
     def test_release_is_not_ready_once_a_file_that_it_needs_is_invalid(self):
-        self.start_cluster(validators=4, provers=1)
-        self.install_until_reported()
-        path = self.create_signed_change(activate_release=NEXT_RELEASE)
+        path = self.prepare_activation()
         repair_registry = self.damage_token_registry()
         for name in self.list_names("producer"):
             wait_until(f"the check of {name} has failed", lambda: self.find_status(name)["failed_release_count"] == 1)
@@ -90,9 +94,7 @@ class UpgradeFaultTest(UpgradeTestCase):
         self.wait_until_running(self.list_names(None))
 
     def test_standby_is_the_first_victim_of_an_oom_kill_until_the_switch(self):
-        self.start_cluster(validators=4, provers=1)
-        self.install_until_reported()
-        path = self.create_signed_change(activate_release=NEXT_RELEASE)
+        path = self.prepare_activation()
         change = self.read_change(path)
         wait_until("the standby is ready", lambda: self.request_standby("producer-0", change)[1]["ready"])
         node_directory = Path(f"/proc/{self.cluster.get_node('producer-0')['pid']}")
@@ -105,9 +107,7 @@ class UpgradeFaultTest(UpgradeTestCase):
         self.assertEqual(score_file.read_text(), (node_directory / "oom_score_adj").read_text())
 
     def test_standby_survives_a_registry_that_becomes_invalid_before_the_switch(self):
-        self.start_cluster(validators=4, provers=1)
-        self.install_until_reported()
-        path = self.create_signed_change(activate_release=NEXT_RELEASE)
+        path = self.prepare_activation()
         change = self.read_change(path)
         for name in self.list_names("producer"):
             wait_until(f"the standby of {name} is ready", lambda: self.request_standby(name, change)[1]["ready"])

@@ -1,14 +1,12 @@
 #include "execution/batch_prefetcher.hpp"
 
+#include "execution/prefetch_limits.hpp"
 #include "ids/id_page_file.hpp"
 #include "ledger/id_slots.hpp"
 
 namespace proofledger {
 namespace {
 
-/// As in IdPrefetcher.
-constexpr unsigned thread_count = 4;
-constexpr size_t job_transaction_count_min = 256;
 /// A page must stay cached until its block is committed, so each prefetched transaction reserves about four pages.
 constexpr uint64_t cache_size_per_transaction = 16384;
 /// While all pages are cached, a prefetch would only cost CPU time.
@@ -23,7 +21,7 @@ constexpr Duration update_interval = 2ms;
 }  // namespace
 
 void BatchPrefetcher::update(const std::shared_ptr<const IdStore>& store, uint32_t lane_count) {
-  if (!store->has_pages() || store->has_failed() || job_count_ >= thread_count) return;
+  if (!store->has_pages() || store->has_failed() || job_count_ >= prefetch_thread_count) return;
   const IdPageDirectory& directory = *store->get_page_directory();
   const TimePoint now = scheduler_.get_time();
   if (const uint64_t count = directory.get_read_count(); std::exchange(read_count_, count) != count) read_time_ = now;
@@ -47,7 +45,7 @@ void BatchPrefetcher::update(const std::shared_ptr<const IdStore>& store, uint32
       weight += batch->weight;
       sample_transaction_count_ += batch->weight;
       batches.push_back(std::move(batch));
-      if (weight < job_transaction_count_min) continue;
+      if (weight < prefetch_job_transaction_count_min) continue;
       submit_job(store, std::exchange(batches, {}));
       weight = 0;
     }
@@ -62,7 +60,7 @@ bool BatchPrefetcher::end_sample_without_reads() {
 }
 
 void BatchPrefetcher::submit_job(const std::shared_ptr<const IdStore>& store, std::vector<BatchPtr> batches) {
-  if (queue_ == nullptr) queue_ = &scheduler_.create_job_queue("id-read-ahead", thread_count);
+  if (queue_ == nullptr) queue_ = &scheduler_.create_job_queue("id-read-ahead", prefetch_thread_count);
   ++job_count_;
   queue_->submit(
       [store, batches = std::move(batches)] {

@@ -1,15 +1,9 @@
 #include "execution/id_prefetcher.hpp"
 
+#include "execution/prefetch_limits.hpp"
 #include "ledger/id_slots.hpp"
 
 namespace proofledger {
-namespace {
-
-/// Each keeps many reads in flight. More threads cost more CPU time, and did not raise a disk's rate.
-constexpr unsigned thread_count = 4;
-constexpr size_t job_transaction_count_min = 256;
-
-}  // namespace
 
 IdReadSetPtr read_block_ids(const std::shared_ptr<const IdStore>& store, const Block& block) {
   const std::vector<AccountSlot> slots = list_id_slots(block.transactions);
@@ -28,8 +22,9 @@ bool IdPrefetcher::prepare_block(const std::shared_ptr<IdStore>& store, const Bl
   reads = {.block = block};
   const std::span<const Transaction> transactions = block->transactions;
   if (!store->get_page_directory() || std::ranges::none_of(transactions, has_id_slots)) return true;
-  if (queue_ == nullptr) queue_ = &scheduler_.create_job_queue("id-prefetch", thread_count);
-  const size_t job_size = std::max(job_transaction_count_min, (transactions.size() + thread_count - 1) / thread_count);
+  if (queue_ == nullptr) queue_ = &scheduler_.create_job_queue("id-prefetch", prefetch_thread_count);
+  const size_t job_size = std::max(prefetch_job_transaction_count_min,
+                                   (transactions.size() + prefetch_thread_count - 1) / prefetch_thread_count);
   reads.job_count = (transactions.size() + job_size - 1) / job_size;
   reads.read_set = std::make_shared<IdReadSet>(store, reads.job_count);
   for (size_t offset = 0; offset < transactions.size(); offset += job_size) {
