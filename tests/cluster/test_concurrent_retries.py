@@ -77,4 +77,6 @@ class ConcurrentRetryTest(CurrencyCase):
         receipt_file = self.get_path("cancelled.json")
         self.assertEqual(self.run_command("wallet", "status", wallet=6, nonce=5, receipt=receipt_file)["outcome"],
                          "cancelled")
-        self.assertEqual(self.cluster.verify_receipt(receipt_file, expected_exit_code=1)["outcome"], "cancelled")
+        verified = self.cluster.verify_receipt(receipt_file, expected_exit_code=1)
+        self.assertEqual((verified["status"], verified["outcome"]), ("final", "cancelled"))
+        self.assert_error(verified, "cancelled")

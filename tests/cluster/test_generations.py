@@ -110,6 +110,8 @@ class GenerationTest(RestoreTestCase):
         self.recover_cluster(receipt=self.get_path("payment.json"))
         withdrawal = self.cluster.transfer(alice["wallet"], 1, "3.00", key_file=self.get_path("bob.key"))
         self.assertEqual(withdrawal["outcome"], "applied")
+        # The receipt shows that Bob's opening is final too, so his wallet is not retired.
+        self.assertEqual(self.cluster.transfer(1, alice["address"], "5.00")["outcome"], "applied")
         self.assert_audit_passes(self.cluster)
 
     def test_restore_retires_no_wallet_whose_opening_has_a_certificate(self):

@@ -40,6 +40,12 @@ class PaymentTest(ClusterTestCase):
             self.assertEqual(send_http_request(f"{validator['url']}/v1/blocks/{height + 10**9}")[0], 404)
         self.assertEqual(self.assert_audit_passes(self.cluster)["checked_validator_count"], 32)
 
+    def assert_receipt_is_invalid(self, cluster, receipt_file):
+        """The authentic receipt of a failure also has exit code 1, but its output has a status and an outcome."""
+        output = cluster.verify_receipt(receipt_file, expected_exit_code=1)
+        self.assertFalse(output["ok"])
+        self.assertEqual(output.keys(), {"ok", "error"})
+
     def test_tampered_receipt_fails_verification(self):
         receipt_file = self.get_path("original.json")
         self.cluster.transfer(20, 21, "5.00", receipt=receipt_file)
@@ -59,14 +65,14 @@ class PaymentTest(ClusterTestCase):
                 parent[path[-1]] = value
                 tampered_file = self.get_path("tampered.json")
                 tampered_file.write_text(json.dumps(receipt))
-                self.assertFalse(self.cluster.verify_receipt(tampered_file, expected_exit_code=1)["ok"])
+                self.assert_receipt_is_invalid(self.cluster, tampered_file)
 
     def test_receipt_fails_verification_against_another_chain(self):
         receipt_file = self.get_path("foreign.json")
         self.cluster.transfer(22, 23, "5.00", receipt=receipt_file)
         other_cluster = self.workspace.add_cluster("other")
         other_cluster.run_command("cluster", "create")
-        self.assertFalse(other_cluster.verify_receipt(receipt_file, expected_exit_code=1)["ok"])
+        self.assert_receipt_is_invalid(other_cluster, receipt_file)
 
     def test_repeated_nonce_returns_the_original_outcome_and_pays_once(self):
         first = self.cluster.transfer(30, 31, "7.00", nonce=5)
