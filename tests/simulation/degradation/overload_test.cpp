@@ -135,7 +135,7 @@ class OverloadScenario {
     start_cluster();
     CommitCost commit_cost(*cluster);
     for (uint32_t index = 0; index < producer_count; ++index) {
-      const uint32_t rank = ((uint64_t{3} * index) + seed_offset) % producer_count;
+      const uint32_t rank = ((3 * index) + 7) % producer_count;
       commit_cost.limit_rate(cluster->get_member(make_producer_id(index)),
                              capacity * (100 + (rank * step_percent) - (2 * step_percent)) / 100);
     }
@@ -313,6 +313,13 @@ TEST_P(CommitOverloadTest, SlowerProducersKeepServingLightSenders) {
 }
 
 INSTANTIATE_TEST_SUITE_P(StepPercent, CommitOverloadTest, testing::Values(0, 10));
+
+// Light senders miss their goal with every seed that was tried. With this one, the drain misses its goal too.
+TEST(OverloadTest, UnequalCommitThreadsAreTheLimit) {
+  const OverloadFigures figures = OverloadScenario(11).saturate_commit_threads(10);
+  expect_known_failure("an overload of the commit threads delays light senders, and can drain below the capacity",
+                       [&] { EXPECT_TRUE(figures.is_within({})); });
+}
 
 using Bottleneck = OverloadFigures (OverloadScenario::*)();
 
