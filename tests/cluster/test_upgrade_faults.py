@@ -112,7 +112,9 @@ class UpgradeFaultTest(UpgradeTestCase):
         for name in self.list_names("producer"):
             wait_until(f"the standby of {name} is ready", lambda: self.request_standby(name, change)[1]["ready"])
         repair_registry = self.damage_token_registry()
-        submission = self.start_submission(path, accept="upgrade_unready,release_lost,custody_lost,proving_lost")
+        # The warnings depend on how many nodes have withdrawn their report of NEXT_RELEASE by now.
+        submission = self.start_submission(
+            path, accept="upgrade_unready,release_lost,custody_lost,proving_lost,leader_lost")
         self.wait_until_running(self.list_names(None))
 
         repair_registry()
