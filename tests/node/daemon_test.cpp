@@ -190,9 +190,10 @@ TEST_F(DaemonTest, InitializeRunsUnderTheLockInsteadOfTheNode) {
 
 TEST_F(DaemonTest, UnknownKeyWaitsForItsAdmissionAtAConfiguredEndpoint) {
   const NodeId newcomer = make_validator_id(4);
-  const LoopbackSocket endpoint = LoopbackSocket::reserve_port();
+  const std::array endpoints{LoopbackSocket::reserve_port(), LoopbackSocket::reserve_port()};
   write_key(newcomer);
-  std::ofstream(config_path, std::ios::app) << fmt::format("producer_endpoints = '{}'\n", endpoint.get_address());
+  std::ofstream(config_path, std::ios::app)
+      << fmt::format("producer_endpoints = '{},{}'\n", endpoints[0].get_address(), endpoints[1].get_address());
   auto exit_code =
       std::async(std::launch::async, [&] { return run_with_arguments({"--config", config_path.c_str()}); });
   const auto has_status = [&](const char* text) {
@@ -202,24 +203,31 @@ TEST_F(DaemonTest, UnknownKeyWaitsForItsAdmissionAtAConfiguredEndpoint) {
   EXPECT_EQ(get_response("/readyz").status, 503);
   EXPECT_EQ(get_response("/v1/blocks/0").status, 503);
 
-  // The producer is not at its address in the genesis.
-  const auto producer = Host::create(chain, {.self = make_producer_id(0),
-                                             .key_seed = make_test_key_seed(make_producer_id(0)),
-                                             .listen_address = endpoint.get_address()})
-                            .value();
-  auto store = HandoverStore::open(get_native_file_system(), directory.get_path() / "producer", chain).value();
+  // The producers are not at their addresses in the genesis. The node takes a hand-over from no single one.
   const Handover handover =
       TestChain(chain.genesis).make_handover(chain.genesis_header, {.validators = {{4, make_test_validator(4)}}});
-  ASSERT_TRUE(store->append({&handover, 1}));
-  EpochTracker tracker({.runtime = producer->get_runtime(),
-                        .store = *store,
-                        .role = NodeRole::producer,
-                        .identity_key = chain.get_identity_key(make_producer_id(0))});
-  producer->get_runtime().transport.start(tracker);
-  std::thread producer_thread([&] { producer->run(); });
-  EXPECT_TRUE(wait_until([&] { return has_status("validator-4"); }));
-  producer->stop();
-  producer_thread.join();
+  const auto run_producer = [&](uint32_t index, const Callback& while_running) {
+    const NodeId producer_id = make_producer_id(index);
+    const auto producer = Host::create(chain, {.self = producer_id,
+                                               .key_seed = make_test_key_seed(producer_id),
+                                               .listen_address = endpoints.at(index).get_address()})
+                              .value();
+    auto store =
+        HandoverStore::open(get_native_file_system(), directory.get_path() / format_node_id(producer_id), chain)
+            .value();
+    ASSERT_TRUE(store->append({&handover, 1}));
+    EpochTracker tracker({.runtime = producer->get_runtime(),
+                          .store = *store,
+                          .role = NodeRole::producer,
+                          .identity_key = chain.get_identity_key(producer_id)});
+    producer->get_runtime().transport.start(tracker);
+    std::thread producer_thread([&] { producer->run(); });
+    while_running();
+    producer->stop();
+    producer_thread.join();
+  };
+  run_producer(0,
+               [&] { run_producer(1, [&] { EXPECT_TRUE(wait_until([&] { return has_status("validator-4"); })); }); });
   std::raise(SIGTERM);
   EXPECT_EQ(exit_code.get(), 0);
 }

@@ -1,0 +1,8 @@
+# The test of a waiting node's admission had one producer
+
+**Found by** the full CI, after a node that awaits admission began to need a hand-over from two senders.
+
+`UnknownKeyWaitsForItsAdmissionAtAConfiguredEndpoint` ran one producer, so the node rightly never stored the hand-over, and the test timed out.
+It now runs two at two configured endpoints, neither at its address in the genesis. Its assertions and timeout are unchanged.
+
+With one configured endpoint, a real node learns the other holders' addresses from the hand-overs that this endpoint sends, and asks one of them.
