@@ -74,6 +74,14 @@ TEST_F(BlockWriterTest, DroppedBlocksWaitForTheChainAndAreNotWrittenOnceItIsFina
   EXPECT_TRUE(store->read_block(dropped_key));
   EXPECT_FALSE(store->read_block(last_dropped_key));
   EXPECT_EQ(writer.get_delay(), 0s);
+
+  // A long stall excuses no leader for long after its end.
+  host.settings.adjust_job_duration = [](std::string_view, Duration) { return Duration(25s); };
+  append_block(third_key, 6);
+  simulator.run_for(26s);
+  EXPECT_GE(writer.get_delay(), 25s);
+  simulator.run_for(3s);
+  EXPECT_EQ(writer.get_delay(), 0s);
 }
 
 }  // namespace

@@ -21,5 +21,6 @@ On eight hosts, the same cap then caused no view change, and no 5 s had under 55
 
 **Cost.** A faulty leader is replaced later by twice the followers' disk delay, which is a few milliseconds on healthy disks.
 
-**Wrong guesses.** I first suspected the snapshot that was being written, but it yields all except 1 MiB/s. A reproduction on four capped loop devices at a seventh of the rate showed only that share.
+**Wrong guesses.** A delay first counted for as long again as it had lasted. A model tester of the fix noticed that this protects a faulty leader for 26 s after a stall of 25 s, so it now counts for 3 s.
+I first suspected the snapshot that was being written, but it yields all except 1 MiB/s. A reproduction on four capped loop devices at a seventh of the rate showed only that share.
 My first simulation slowed the disks tenfold for a time. A job's duration is fixed at its start, so that stall lasted seconds longer on some hosts, and looked like a slow recovery of admission.

@@ -11,8 +11,8 @@ constexpr size_t repaired_transaction_count_target = 16384;
 constexpr uint64_t reserved_size = uint64_t{64} << 20;
 constexpr uint64_t estimated_transaction_size = 160;
 constexpr Duration space_check_interval = 100ms;
-/// A commit's delay counts for as long again and this much, which covers the vote rounds that waited for it.
-constexpr Duration delay_retention = 1s;
+/// A commit's delay counts for this long after its end, which covers the vote rounds that waited for it.
+constexpr Duration delay_retention = 3s;
 
 }  // namespace
 
@@ -41,7 +41,7 @@ void BlockWriter::record_delay() {
   const Duration delay = now - std::exchange(oldest_arrival_time_, std::nullopt).value_or(now);
   if (delay < get_delay()) return;
   recent_delay_ = delay;
-  recent_delay_expiry_time_ = now + delay + delay_retention;
+  recent_delay_expiry_time_ = now + delay_retention;
 }
 
 std::vector<OrderedBlockPtr> BlockWriter::take_next_blocks() {
