@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "backup/backup.hpp"
+#include "backup/file_copy.hpp"
 #include "history/block_store.hpp"
 #include "net/host.hpp"
 #include "storage/segment_scan.hpp"
@@ -106,6 +107,34 @@ TEST_F(CertifiedEndTest, BlockWhoseSyncHasNotEndedIsOmitted) {
   std::filesystem::resize_file(offset_path, size);
   EXPECT_EQ(back_up_source().final_height, 3);
   EXPECT_EQ(count_copied_blocks(), 3);
+}
+
+TEST_F(CertifiedEndTest, BackupAfterAPowerLossKeepsBlocksWithoutOffsets) {
+  finalize_blocks(3);
+  const auto offset_path = list_segment_files(file_system, source_directory / "blocks", ".offsets").at(1);
+  const uintmax_t size = std::filesystem::file_size(offset_path);
+  store_blocks(4, 5);
+  std::filesystem::resize_file(offset_path, size);
+  std::filesystem::last_write_time(source_directory / finality_copy_path,
+                                   std::filesystem::file_time_type::clock::now() - 1min);
+  EXPECT_EQ(back_up_source().final_height, 3);
+  EXPECT_EQ(count_copied_blocks(), 5);
+}
+
+TEST_F(CertifiedEndTest, RemovalOfLaterBlocksChangesNoLinkedFile) {
+  finalize_blocks(3);
+  const BlockLogEnd end = wait_for_final_log_end(source_directory).value();
+  store_blocks(4, 5);
+  std::map<std::filesystem::path, BackupFile> linked_files;
+  for (const std::string extension : {".blocks", ".offsets"}) {
+    const auto link_path = directory.get_path() / ("previous" + extension);
+    std::filesystem::create_hard_link(list_segment_files(file_system, source_directory / "blocks", extension).at(1),
+                                      link_path);
+    linked_files[link_path] = hash_backup_file(link_path);
+  }
+  remove_later_blocks(source_directory, end, 3);
+  EXPECT_EQ(open_blocks(source_directory)->list_blocks(1).size(), 3);
+  for (const auto& [link_path, expected] : linked_files) EXPECT_TRUE(verify_backup_file(link_path, expected));
 }
 
 TEST_F(CertifiedEndTest, LaterBlockThatWasStoredBeforeAFinalOneIsRemoved) {

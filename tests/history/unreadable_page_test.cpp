@@ -10,6 +10,7 @@
 #include "storage/stored_finality.hpp"
 #include "support/bad_sector_file.hpp"
 #include "support/decorated_file_system.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -398,6 +399,15 @@ TEST_F(UnreadableHeaderTest, BadSectorsAtTheEndOfBothFilesHideNoFinalHeight) {
     previous_height = stored_height;
   }
   repair_and_verify_headers(open_headers());
+}
+
+TEST_F(UnreadableHeaderTest, BadSectorsAtTheStartOfBothFilesAreNotFatal) {
+  write_headers(4);
+  const DiskImage image = disk.copy_image();
+  bad_offsets = {{stem + ".headers", {0}}, {stem + ".certificates", {0}}};
+  expect_known_failure("the scan takes the identity of a file from the other one",
+                       [&] { EXPECT_NO_THROW(open_headers()); });
+  EXPECT_TRUE(disk.copy_image().files == image.files);
 }
 
 TEST_F(UnreadablePageTest, BadSectorOfAnOffsetFileIsNotFatal) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "backup/file_copy.hpp"
 #include "history/block_segment.hpp"
 #include "net/host.hpp"
 #include "storage/segment_scan.hpp"
@@ -140,6 +141,8 @@ std::optional<uint64_t> remove_records(const fs::path& path, const Predicate& is
   FileSystem& file_system = get_native_file_system();
   const auto identity = read_file_identity(*file_system.open_file(path, OpenMode::read_only));
   if (!identity) return std::nullopt;
+  // The other links belong to earlier backups.
+  if (fs::hard_link_count(path) > 1) FileCopier(0).copy_file(*file_system.open_file(path, OpenMode::read_only), path);
   RecordLog log = RecordLog::open(file_system, path, OpenMode::read_write_create, *identity).value();
   std::optional<uint64_t> first_offset;
   uint64_t read_offset = RecordLog::first_record_offset;
@@ -172,8 +175,11 @@ std::optional<BlockLogEnd> wait_for_final_log_end(const fs::path& data_directory
   const StoredFinality initial = scan_finality(data_directory);
   StoredTail tail(data_directory,
                   initial.certificate ? initial.certificate->vote.justify_tip.height : initial.header_height);
-  // A block that is still being synced is not awaited, so it counts as a later one.
-  for (const auto& [first_height, size] : tail.get_file_sizes()) end.file_sizes[first_height] = size;
+  // A block that a running node is still syncing is not awaited, so it counts as a later one. A stopped node may have
+  // attested a block without an offset, because a power loss drops unsynced offsets.
+  if (has_recent_certificate(data_directory)) {
+    for (const auto& [first_height, size] : tail.get_file_sizes()) end.file_sizes[first_height] = size;
+  }
   const auto deadline = std::chrono::steady_clock::now() + log_end_timeout;
   while (true) {
     const StoredFinality finality = scan_finality(data_directory);

@@ -26,8 +26,7 @@ std::optional<BlockLogEnd> wait_for_final_log_end(const std::filesystem::path& d
 void wait_for_stored_block(const std::filesystem::path& data_directory, Height height);
 
 /// Removes the blocks above `final_height` from the copy `data_directory`, unless they were stored before `end`.
-/// Returns the files that it has changed or removed. The source changed them after `end`, so they are no links to older
-/// backups.
+/// Returns the files that it has changed or removed. Other hard links to them keep their content.
 std::vector<std::filesystem::path> remove_later_blocks(const std::filesystem::path& data_directory,
                                                        const BlockLogEnd& end, Height final_height);
 
