@@ -5,7 +5,6 @@ OBJECT_DAMAGE_SEED selects other faults, and OBJECT_DAMAGE_ROUND_COUNT repeats e
 
 import os
 import random
-import shutil
 import time
 
 from harness import run_command, wait_until
@@ -75,15 +74,26 @@ class ObjectDamageTest(ObjectStoreTestCase):
         return self.heights_by_key[key]
 
     def assert_download_has(self, height):
-        shutil.rmtree(self.get_path("backup"), ignore_errors=True)
+        backup_directory = self.get_path(f"backup-{len(self.downloads)}")
         backup = run_command("download", object_stores=self.download_stores_file, genesis=self.cluster.genesis_file,
-                             output=self.get_path("backup"))
+                             output=backup_directory)
         self.assertTrue(backup["complete"], backup)
         self.assertGreaterEqual(backup["last_block_height"], height)
+        self.downloads.append((backup_directory, dict(self.heights_by_key)))
+
+    def assert_restore_has(self, backup_directory, heights_by_key):
+        self.cluster.stop()
+        self.get_path("backup").unlink(missing_ok=True)
+        self.get_path("backup").symlink_to(backup_directory)
+        self.restore_holders()
+        self.recover_cluster()
+        for key, height in heights_by_key.items():
+            self.assertEqual(self.assert_payment_applies(self.cluster, idempotency_key=key)["height"], height)
 
     def test_store_restores_every_shipped_payment_or_is_reported(self):
         self.random = random.Random(int(os.environ.get("OBJECT_DAMAGE_SEED", 1)))
         self.heights_by_key = {}
+        self.downloads = []
         self.start_servers(1)
         self.proxy = self.start_proxy()
         self.download_stores_file = write_stores_file(self.get_path("download.toml"), self.servers,
@@ -113,8 +123,8 @@ class ObjectDamageTest(ObjectStoreTestCase):
         load.process.kill()
         self.cluster.stop()
         self.assert_download_has(max(self.heights_by_key.values()))
-        self.restore_holders()
-        self.recover_cluster()
-        for key, height in self.heights_by_key.items():
-            self.assertEqual(self.assert_payment_applies(self.cluster, idempotency_key=key)["height"], height)
+        # The genesis fixes the ports, so the restores follow the run.
+        for backup_directory, heights_by_key in self.downloads:
+            with self.subTest(backup=backup_directory.name):
+                self.assert_restore_has(backup_directory, heights_by_key)
         self.assert_audit_passes(self.cluster)
