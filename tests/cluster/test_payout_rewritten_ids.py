@@ -1,6 +1,7 @@
 """A paid file runs again without its results file, after a program has rewritten a column of its --id template."""
 
 from harness import DEFAULT_BALANCE
+from known_failure import expect_known_failure
 from payout_case import PayoutTestCase
 
 
@@ -28,6 +29,11 @@ class RewrittenIdTest(PayoutTestCase):
     def test_date_that_became_a_serial_number_is_not_paid_again(self):
         debit = self.pay_both_rows("2027-01-31,1042", "46418,1042", "2027-02,46000", "46419,46000")
         self.assertEqual(debit, 200)
+
+    def test_date_that_became_a_formatted_serial_number_is_not_paid_again(self):
+        debit = self.pay_both_rows("2027-01-31,1042", '"46,418",1042')
+        with expect_known_failure("a serial number with separators is not compared with its date"):
+            self.assertEqual(debit, 100)
 
     def test_number_in_the_range_of_serial_numbers_is_paid(self):
         self.assertEqual(self.pay_both_rows("2027-01-31,1042", "46417,1042", "46418,1043"), 300)
