@@ -3,9 +3,11 @@ import { randomBytes } from "node:crypto";
 import { dirname, join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
+import { hashHeader } from "../../src/format/chain.js";
 import { createSigner, getApprovalMessage, type Signer } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, saveScreenshot, waitForResult } from "../support/browser.js";
 import { Cluster, proofledgerPath, waitUntil } from "../support/cluster.js";
+import { createProblem, startMockProducer, withholdResponse } from "../support/mock-producer.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
 const createKey = () => createSigner(randomBytes(32));
@@ -174,4 +176,25 @@ test("a key recovery's due time includes a pause before the request, and the mar
     assert.equal(Number(recovery?.request?.due_time_ms), expectedMs);
     assert.ok(Number(proof.proof.account.controls?.recovery?.request?.due_time_ms) < expectedMs - 86_000_000);
   }
+
+  await context.test("and is a lower bound if the request's header is pruned or precedes the checkpoint", async () => {
+    await cluster.runCommand("cluster", "add", "validator");
+    const { handovers } = (await owner.pay({ idempotencyKey: "invoice-1", recipient: 21, amount: "1" })).receipt;
+    const checkpoint = `1:${hashHeader(handovers?.[0]?.finality.headers[0] ?? assert.fail())}`;
+    const requestHeight = receipt.proof.finality.headers[0]?.height ?? assert.fail();
+    const startPrunedUrl = (url: string) =>
+      startMockProducer(context, ({ path, forward }) =>
+        path.includes(`from_height=${requestHeight}&`) ? createProblem("pruned") : forward(url),
+      );
+    const [firstUrl, secondUrl] = cluster.listUrls() as [string, string];
+    const prunedUrls = [await startPrunedUrl(firstUrl), await startPrunedUrl(secondUrl)] as const;
+    const silentUrl = await startMockProducer(context, withholdResponse);
+    for (const options of [{ checkpoint }, { urls: [prunedUrls[0]] }, { urls: [...prunedUrls, silentUrl] }]) {
+      const { recovery, proof } = await cluster.createClient(options).getAccount(20);
+      const activeDueTimeMs = Number(proof.proof.account.controls?.recovery?.request?.due_time_ms);
+      assert.equal(Number(recovery?.request?.due_time_ms), activeDueTimeMs + marginMs);
+    }
+    const { recovery } = await cluster.createClient({ urls: [prunedUrls[0], secondUrl] }).getAccount(20);
+    assert.equal(Number(recovery?.request?.due_time_ms), expectedMs);
+  });
 });
