@@ -34,15 +34,28 @@ class LostBlockTest : public ControlFixture {
   void resume_payments() { ASSERT_EQ(send(0, sign_current_delta({.revocations = {payment_suspension}})), "applied"); }
 
   /// Adds the approvals of the governance keys with `key_indexes`.
-  Transaction make_approved(AccountId sender, const Operation& operation,
-                            const std::vector<uint32_t>& key_indexes = {0, 1}) {
-    Transaction transaction = make_transaction(sender, operation);
+  Transaction add_governance_approvals(Transaction transaction, const std::vector<uint32_t>& key_indexes = {0, 1}) {
+    const AccountId sender = transaction.sender;
     for (const uint32_t index : key_indexes)
       add_approval(transaction, make_approval(transaction, chain.chain_id, sender, make_test_governance_key(index)));
     return sign_with(transaction, {});
   }
+  Transaction make_approved(AccountId sender, const Operation& operation,
+                            const std::vector<uint32_t>& key_indexes = {0, 1}) {
+    return add_governance_approvals(make_transaction(sender, operation), key_indexes);
+  }
   std::string send_approved(AccountId sender, const Operation& operation) {
     return execute(make_approved(sender, operation));
+  }
+
+  /// Signs `operation` for legacy_wallet with `id`, in the current generation.
+  Transaction sign_with_id(const PaymentId& id, const Operation& operation) {
+    Transaction transaction = sign_attempt(legacy_wallet, {id}, operation);
+    transaction.generation = get_registry().get_generation();
+    return sign_again(transaction);
+  }
+  std::string send_with_id(const PaymentId& id, const Operation& operation) {
+    return execute(sign_with_id(id, operation));
   }
 
   ChangeMembership sign_change(const MembershipDelta& delta) const {
@@ -305,6 +318,45 @@ TEST_F(LostBlockTest, ChangeThatNobodyRepeatsOutlastsTheResumption) {
   const std::string result = send(1, payment);
   expect_known_failure("the restored state cannot show that a lost block replaced the key",
                        [&] { EXPECT_EQ(result, "wrong_key"); });
+}
+
+TEST_F(LostBlockTest, ReplacedKeyThatCancelsAllNoncesDoesNotPreventTheRotation) {
+  restore_backup();
+  ASSERT_EQ(execute(legacy_wallet, CancelNonces{nonce_max}), "applied");
+  ASSERT_EQ(send_with_id(enable_ids_id, EnableIds()), "applied");
+  const Transaction rotation = sign_with_id(make_attempt(legacy_wallet, "rotation").id, RotateKey{get_key(20)});
+  EXPECT_EQ(execute(add_governance_approvals(rotation)), "applied");
+}
+
+TEST_F(LostBlockTest, ReplacedKeyDoesNotPreventTheRepeatOfAnImport) {
+  ASSERT_EQ(execute(legacy_wallet, payment), "applied");
+  create_backup();
+  const PaymentId id = make_attempt(legacy_wallet, "invoice-1").id;
+  ASSERT_EQ(send_with_id(begin_import_id, BeginImport()), "applied");
+  ASSERT_EQ(send_with_id(replace_payment_number({}, 2), ImportIds{{{id, OriginalTransaction{legacy_wallet, 0}}}}),
+            "applied");
+  ASSERT_EQ(send_with_id(enable_ids_id, EnableIds()), "applied");
+  ASSERT_EQ(send(legacy_wallet, RotateKey{get_key(20)}), "applied");
+  restore_backup();
+  const std::string result = send_with_id(enable_ids_id, EnableIds());
+  expect_known_failure("a replaced key enables ids without the lost import, so an imported key can pay again",
+                       [&] { EXPECT_EQ(result, "payments_suspended"); });
+}
+
+TEST_F(LostBlockTest, ReplacedKeyDoesNotCancelTheRepeatOfAKeyRecovery) {
+  const RecoveryPolicy policy{2, 1000, 1};
+  ASSERT_EQ(send(1, SetRecovery{policy}), "applied");
+  create_backup();
+  const RequestRecovery request{1, get_key(20)};
+  ASSERT_EQ(send(2, request), "applied");
+  advance_time(ledger.executor->get_executed_height() + policy.delay_ms +
+               get_recovery_margin_ms(compute_lag_max_ms(chain.genesis.proof_profile)));
+  ASSERT_EQ(send(2, CompleteRecovery{1, request.new_key}), "applied");
+  restore_backup();
+  ASSERT_EQ(send_approved(2, request), "applied");
+  const std::string result = send(1, CancelRecovery{1});
+  expect_known_failure("the key that a lost recovery replaced cancels the approved request",
+                       [&] { EXPECT_NE(result, "applied"); });
 }
 
 TEST_F(LostBlockTest, ReplacedKeyInstallsNoRecoveryAccountThatOutlastsTheRotation) {

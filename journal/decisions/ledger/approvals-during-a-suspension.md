@@ -39,6 +39,7 @@ A void looks harmless, but in `reservation_early_void` it prevents the repeat of
 
 - A change that nobody repeats is lost once payments resume, by the argument above: `ChangeThatNobodyRepeatsOutlastsTheResumption` is expected to fail. A void needs its resolver's key, so a resolver that repeats none can capture until the expiry time, as it could have before its void.
 - A replaced key can still cancel nonces and idempotency keys, and a revoked authority can freeze or open wallets until its revocation is repeated. None of these moves funds.
+  It can also [prevent the repeat of an import or of a key recovery](../../bugs/backup/replaced-key-prevents-repeats.md), which can cost funds after the resumption.
 - If governance states too low a `--highest-wallet-id`, a lost address gets a new owner. The disks of a history whose lost blocks opened n wallets equal those of one that opened n + 1, and a payment names only the id.
   So no check can refuse the bound n in the second and accept it in the first. The default already refuses: [no wallet is opened](../consensus/lost-addresses.md#the-highest-id) without a stated bound.
   `TooFewPlaceholdersGiveNoLostAddressToAnotherOwner` stays an expected failure. Placeholders for all remaining ids would end openings for ever, and a fixed margin only moves the bound.
