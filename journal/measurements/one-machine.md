@@ -107,7 +107,7 @@ A repeat at the later commit `e0910e8` got a machine on an oversubscribed host, 
 
 ## Other ledgers
 
-The [figures](../../docs/reference/performance.md#other-ledgers) are from these set-ups.
+The [figures](superseded-runs.md#other-ledgers) are from these set-ups.
 
 | System | Set-up | Also tried |
 |---|---|---|

@@ -195,3 +195,142 @@ bench/key_benchmark.py --cluster DIR --keys random --rate 100000 --seconds 15
 
 A holder had 440 to 930 MiB of pages, and 80 MiB of buffers and cache. **Except with `--evict`, the operating system cached the pages.** The four holders share
 one disk, which cannot serve each of them 100,000 reads a second. [One holder's store](../../docs/internals/storage.md#performance) read 80,000 to 100,000 uncached pages a second.
+
+## Switching releases
+
+All nodes [switch](../../docs/operate/upgrades.md) to a release with another protocol under load: 4 producers, 4 provers and 32 validators on emulated home links, as processes on one 32-core
+AMD EPYC machine, with nonces. The target for the longest time without a receipt is 2 s. Every transfer got a verified receipt.
+
+| Scenario | Wallets, transfers a second, proving | Longest gap, ms | Slowest transfer, ms | Duration of `submit`, s |
+|---|---|---|---|---|
+| All nodes, with 2 aggregators and a replica | 40 million, 150,000, 20 µs | 605, 489, 567 | 3,547, 1,689, 1,635 | 23, 16, 15 |
+| The same with one standby, and no replica | 40 million, 150,000, 20 µs | **8,831** | 19,082 | 20 |
+| All nodes, with 2 aggregators and a replica | 1 million, 20,000, `dev` | 631 | 1,388 | 1.5 |
+| Three validators lack the release, one of them a relay; no aggregator | 1 million, 20,000, `dev` | 771, 697 | 1,728, 1,785 | 1.5 |
+| The first leader lacks it | 1 million, 20,000, `dev` | 1,137, 1,021 | 1,898, 1,773 | 1.9 |
+
+```sh
+bench/failure_benchmark.py UpgradeGapTest --wallet-count 40000000 --rate 150000 --load-seconds 40 --set proof_profile.transfer_cpu_us=20
+```
+
+The standbys replayed about 10 s of load. With a snapshot that is minutes old, `submit` takes longer, and the gap does not. Thousands of validators and distant sites were not measured.
+
+## Restart
+
+`bench/restart_benchmark.py`. With 250 million wallets and 3 producers, at commit `e3a0767d`, one unaudited run took **29.0 GiB** against a target of 28, and served 41 s after a kill against 60.
+From 2 to 20 million transfers of history, at 4 million wallets, the [time to ready](../decisions/testing/audit-cost.md) went from 0.75 to 0.86 s, and a resumed audit from 1.9 to 1.8 s; these are medians of three runs.
+
+## Replacing every disk
+
+`bench/replace_disks.py run --batch-size 2` erased all 8 producers of a smaller deployment at 150,000 transfers a second, two at a time,
+each pair as soon as the previous one was ready. Commit `909f397`: 40 million wallets, profile `dev`, 4 prover hosts, 2 load hosts and
+64 validator processes on one host, all with 8 AMD EPYC cores, with no added delay.
+
+| Measure | Target | Result |
+|---|---|---|
+| Fewest copies of a final block, counted in the files at each erasure | 3 | 6, and 8 at the end |
+| From erasure to current state, and to ready | 120 s to current | 9 to 48 s, with 4 to 23 million transfers of history |
+| Latency over the 210 s | | p50 195 ms, p99 361 ms, slowest 734 ms |
+
+## One machine
+
+`bench/local_benchmark.py --producers 4 --wallets 40000000 --rate RATE` on 32 virtual AMD EPYC cores, with the profile `dev`, for 60 s.
+The goal with AVX2 is 140,000/s with a p99 of 500 ms. **Three of three runs met it**, with the changes up to `a2ab6f1`.
+
+| Offered/s | Finalized/s | p50, ms | p99, ms | Worst 10 s p99, ms | Refusals | CPU in use |
+|---|---|---|---|---|---|---|
+| 140,000 | 139,456 to 139,477 | 243 to 257 | 362, 371, 393 | 391 to 417 | 0 | 80% |
+
+A transfer takes 184 µs of CPU: 109 in provers, of which the profile prescribes 101, 46 in producers, 19 in validators and 10 in
+the load generator. On an [oversubscribed host](one-machine.md), **the rate did not hold**.
+
+With AVX-512 IFMA, the goal is 180,000/s, and one run at `d4d2ef9` on 32 such cores met it: 179,415 finalized a second, p50 272 ms,
+p99 408 ms, worst window 438 ms, no refusal, and 92% of the CPU in use.
+
+## Other ledgers
+
+Three alternating runs of about 15 s on one virtual machine with 8 AMD EPYC cores and AVX-512 IFMA. Each system had 1 million accounts
+or outputs and its own load generator on those cores. Ratios are of medians.
+
+| System | Transfers/s | p99, s | `dev` against it | Without the cost | It leaves out |
+|---|---|---|---|---|---|
+| proofledger, `dev`, 55,000/s offered | 40,066 to 42,556 | 8.3 to 9.3 | | | |
+| Without the cost: `proof_profile.transfer_cpu_us=0`, 140,000/s offered | 131,897 to 138,052 | 1.4 to 3.1 | | | The stand-in's added CPU time; provers still replay every transfer |
+| OpenCBDC atomizer, 3 replicas | 6,296 to 8,115 | 0.9 to 1.2 | 6.5 | 21 | Byzantine fault tolerance, a state root, proofs |
+| TigerBeetle, 3 replicas | 108,354 to 116,570 | 0.6 to 0.7 | 0.37 | 1.17 | The same, and signatures |
+
+Latencies are not comparable: proofledger's open-loop load exceeded its capacity, and the others' loads are closed-loop. The other two were
+[barely tuned](one-machine.md#other-ledgers), and are designed for a machine for each node.
+
+## Object storage
+
+`bench/object_benchmark.py --seconds 20` offers 150,000/s to 4 producers, 4 validators and 1 million wallets, at 1 µs of proving. One producer
+[ships](../../docs/operate/object-storage.md) to three MinIO servers. All run on one machine with 32 virtual AMD EPYC cores, over loopback without TLS, so the figures omit
+a store's network. They are the ranges of three runs before version 0.4.0 that alternated with `--stores 0`.
+
+| Measure | No store | Three stores |
+|---|---|---|
+| Shipping lag, median and maximum, ms | | 590-598 and 1,103-1,161 |
+| Payments' p99, ms | 195-219 | 206-227 |
+| CPU of that producer, s | 36-43 | 49-54 |
+| Uploaded to each store, snapshots included, MB | | 502-507 |
+| Filling an emptied store, MB/s and blocks/s | | 323-419 and 407-438 |
+| `download`, MB/s | | 291-328 |
+
+## Outcome index
+
+`build/release/bin/history_benchmark --directory NEW_DIRECTORY` stores 100 million transfers (12 GB), then queries them
+while 150,000/s more arrive. Half come from one sender; other senders and recipients follow Zipf 0.9 over 40 million. One
+run at commit `e183bf2`, at a load average of 51 to 77:
+
+| Measure | Value |
+|---|---|
+| Index CPU per transfer, compaction included | 1.6 µs: 0.24 cores at 150,000/s |
+| Index size | 26.4 bytes per transfer; 655 MiB of memory |
+| Receipt look-up | p50 0.70 ms, p99 5.6 ms |
+| The same from the disk | p50 1.7 ms, p99 11.5 ms |
+| Statement page of 100 entries | p50 0.7 ms for the busiest wallet, 14 ms if each entry is in another block |
+
+## Simulated failover at peak
+
+The slowest transfer of `proofledger-deployment-benchmark --validators 40 --scale 64 --seconds 4 --warm-up-seconds 2 --seed 31` in ms, the failed site's clients included, before version 0.4.0.
+Bold figures miss the [targets](../../docs/reference/failures.md#slow-silent-and-lying-producers).
+
+| `--fault` | Regional: leader | Its site | Site 2 | Global: leader | Its site | Site 2 |
+|---|---|---|---|---|---|---|
+| `lose-power` | 1,037 | 1,099 | 768 | 1,925 | 2,117 | 1,455 |
+| `pause` | 875 | 1,127 | 770 | 1,916 | 2,110 | 1,455 |
+| `isolate` | 938 | 1,069 | 769 | 2,026 | **2,400** | **1,579** |
+| `partition` | 865 | 1,090 | 708 | 1,913 | 2,294 | 1,448 |
+| `block-output` | 918 | **1,258** | 991 | 2,040 | **2,527** | **1,648** |
+| `block-input` | 934 | 1,095 | 649 | 1,802 | **2,748** | **1,585** |
+| `lose-packets` | 1,038 | 1,191 | 762 | 2,076 | 2,282 | **1,555** |
+| `limit-links` | 983 | 1,133 | 1,077 | 1,731 | **2,739** | **1,828** |
+| `slow-disk` | 752 | 823 | 766 | 1,100 | 1,186 | 1,298 |
+| `throttle` | 888 | 995 | 604 | 1,348 | 1,243 | 1,162 |
+| `withhold-data` | **1,413** | **1,526** | **1,285** | **2,782** | **3,170** | **2,661** |
+
+## Payday
+
+A [payday](../../docs/operate/benchmark.md#payday) with 50,000 apps ran on 6 replicas and 16 client processes, which shared 32 AMD EPYC cores with the cluster. Three runs of `bench/payday.py` at commit `eaaad5c4` had no wrong or missing answer.
+
+| Measure | Goal | Result |
+|---|---|---|
+| From a block's release to the credit's event, at 5,000 credits a second | 50 ms | p50 13 to 14 ms, **p99 66 to 107 ms** |
+| The same for 50,000 credits at once | 50 ms | **p50 131 to 191 ms, p99 309 to 391 ms** |
+| All reconnect together | 15 s | 7.2 to 9.7 s |
+| The same while all pay, and a replica and the leader are killed | 15 s | **16.6 to 19.2 s** |
+
+## Replicas
+
+With one core each, four replicas served 3.1 times the balances of one; the goal is 3.6. In overload they served 2.2 to 2.9 times as many. The [plot's](../../docs/images/replicas.png) bars span the runs, which took 3 to 5 s with their handshakes,
+on one 32-core AMD EPYC machine at commit `eaaad5c4`: `bench/read_benchmark.py --replicas N --cpus 1 --wallets 1000000 --rate 2000 balance:RATE`.
+
+## Audit of the reference deployment
+
+One audit covered the [runs](../../docs/reference/performance.md#reference-deployment) of `dd60a6e8` and their faults, except the run with offline stake, which had its own. Its replay passed, as did 15 of its 16 signature shards; the other's result was lost with its host.
+
+## Large proofs
+
+In a simulation with 4,000 validators and 256 KiB proofs,
+a producer sent them 13.4 Mbit/s on 25 connections, a validator received 0.54 Mbit/s on average, and the busiest relay sent 4.97.
