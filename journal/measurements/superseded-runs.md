@@ -334,3 +334,20 @@ One audit covered the [runs](../../docs/reference/performance.md#reference-deplo
 
 In a simulation with 4,000 validators and 256 KiB proofs,
 a producer sent them 13.4 Mbit/s on 25 connections, a validator received 0.54 Mbit/s on average, and the busiest relay sent 4.97.
+
+## Connections
+
+One producer of four, confined to 8 cores of a 32-core AMD EPYC, with 4 validators, 1,000,000 wallets, the `dev` proof profile and no emulated delay. Three audited runs of each row, all over TLS:
+
+```sh
+bench/connection_benchmark.py --cpus 8 --rate 20000 --seconds 15 --connections 9000 --subscriptions 5000
+bench/connection_benchmark.py --cpus 8 --wallets 20000 --rate 500 --seconds 2 --connections 7000 --subscriptions 7000 --reconnect-at 1
+```
+
+| Measure, with 14,000 connections | Result |
+|---|---|
+| 20,000 single transfers a second, to a verified receipt | p50 138 to 142 ms, p99 186 to 193 ms |
+| 10,000 pushed outcomes a second, after the block's first receipt | p50 8 ms, p99 41 to 44 ms, at most 69 ms |
+| The node's CPU for each transfer, with those events and the handshakes | 227 to 232 µs, of which 43 on the protocol thread |
+| The node's growth in memory, with that of the ledger | 450 to 454 MiB |
+| All reconnect together, with resumed sessions | 3.5 s |
