@@ -375,6 +375,16 @@ TEST_F(GenerationDraftTest, GenerationRetiresTheAccountsAboveTheFinalStateOfOver
   EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing", "state_outdated"));
 }
 
+TEST_F(GenerationDraftTest, GenerationRetiresKeptAccountsUnlessOverAThirdOfTheHoldersKnowThemAsCertain) {
+  for (uint32_t index = 0; index < 4; ++index) get_inventory(index).account_count = 5000;
+  get_inventory(0).stored_blocks.kept_account_count = UINT32_MAX;
+  EXPECT_EQ(get_start().generation.first_retired_account, 5000U);
+  for (const uint32_t index : {1U, 2U}) get_inventory(index).stored_blocks.kept_account_count = 7;
+  EXPECT_EQ(get_start().generation.first_retired_account, 4993U);
+  EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
+  EXPECT_EQ(parse_edited_draft([](auto&, auto&) {}), "ok");
+}
+
 /// The holders' final state has 5,000 accounts. Holder 0 stores an opening, a payment, and one more block.
 class UncertainRecipientTest : public GenerationDraftTest {
  protected:

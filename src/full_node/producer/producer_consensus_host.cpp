@@ -3,6 +3,23 @@
 #include "runtime/event_trace.hpp"
 
 namespace proofledger {
+namespace {
+
+/// Covers the views that fail between the draft of a recovery and the certificate of the next new block.
+constexpr uint64_t view_time_margin_ms = 1000;
+
+/// Returns StoredBlockList::kept_account_count for the state of `account_count` accounts after `block`.
+///
+/// A view exceeds a block's timestamp only through the view floor of a later recovery. If that has kept the block, the
+/// start that retires its accounts may be lost. No block before that start certifies one of them.
+uint32_t count_kept_accounts(const HeaderStore& headers, const BlockDescriptor& block, uint32_t account_count) {
+  if (block.rules_version < RulesVersion::version_4 || block.certified_account_count >= account_count) return 0;
+  const Result<FinalityProof> proof = headers.read_finality_proof(block.height, 1);
+  const View view_max = (block.timestamp_ms + view_time_margin_ms) / milliseconds_per_view;
+  return proof && proof->certificate.vote.rank.view <= view_max ? 0 : account_count - block.certified_account_count;
+}
+
+}  // namespace
 
 void ProducerNode::on_epoch_started(std::shared_ptr<const ChainContext> chain) {
   const std::shared_ptr<const ChainContext> previous = std::exchange(context_.chain, std::move(chain));
@@ -91,13 +108,18 @@ HolderInventory ProducerNode::collect_inventory(Height final_height) {
   const Registry& registry = pipeline_.get_executor().get_finalized_registry();
   const uint32_t account_count = has_tail ? pipeline_.get_block(height + 1).executed->results.initial_account_count
                                           : pipeline_.get_executor().get_account_count();
+  const BlockDescriptor* descriptor = sequencer_.get_finality_guard().find_descriptor(height);
+  StoredBlockList stored_blocks = block_scanner_.list_stored_blocks(
+      final_height, account_count, replica_feed_.get_importer().is_complete() && descriptor != nullptr);
+  if (descriptor != nullptr) {
+    stored_blocks.kept_account_count = count_kept_accounts(*stores_.header_store, *descriptor, account_count);
+  }
   return {.state_height = height,
           .account_count = account_count,
           .finalized_generation = registry.get_generation(),
           .are_openings_suspended = registry.are_openings_suspended(),
           .pending_start = sequencer_.get_generation_guard().find_pending_start(),
-          .stored_blocks = block_scanner_.list_stored_blocks(final_height, account_count,
-                                                             replica_feed_.get_importer().is_complete()),
+          .stored_blocks = std::move(stored_blocks),
           .replicas = replica_feed_.get_importer().collect_inventory()};
 }
 

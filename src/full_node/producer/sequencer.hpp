@@ -92,6 +92,7 @@ class Sequencer final : public SubmissionSink {
   const RecoveryFence& get_fence() const { return fence_; }
   GenerationGuard& get_generation_guard() { return generation_guard_; }
   const GenerationGuard& get_generation_guard() const { return generation_guard_; }
+  FinalityGuard& get_finality_guard() { return finality_guard_; }
   BatchExchange& get_exchange() { return exchange_; }
 
  private:

@@ -75,23 +75,25 @@ void HaltRecovery::decode_from(Reader& reader) {
 }
 
 void StoredBlockList::encode_to(Writer& writer) const {
-  writer.write(static_cast<uint8_t>((is_complete ? 1 : 0) | (is_extended ? 2 : 0)));
+  writer.write(static_cast<uint8_t>((is_complete ? 1 : 0) | (is_extended ? 2 : 0) | (kept_account_count != 0 ? 4 : 0)));
   writer.write(static_cast<uint32_t>(blocks.size()));
   for (const StoredBlock& block : blocks) {
     visit_encoded_fields(block, is_extended, [&](const auto& field) { writer.write(field); });
   }
   writer.write(account_count);
+  if (kept_account_count != 0) writer.write(kept_account_count);
 }
 
 void StoredBlockList::decode_from(Reader& reader) {
   const auto flags = reader.read<uint8_t>();
-  if (flags > 3) reader.fail("the flags of a list of stored blocks are unknown");
   *this = {.is_complete = (flags & 1) != 0, .is_extended = (flags & 2) != 0};
   const auto block_count = reader.read<uint32_t>();
   while (blocks.size() < block_count && !reader.has_failed()) {
     visit_encoded_fields(blocks.emplace_back(), is_extended, [&](auto& field) { reader.read(field); });
   }
   reader.read(account_count);
+  if ((flags & 4) != 0) reader.read(kept_account_count);
+  if (flags >> 2 != (kept_account_count != 0 ? 1 : 0)) reader.fail("the flags of a list of stored blocks are invalid");
 }
 
 void ConsensusState::encode_to(Writer& writer) const {

@@ -110,8 +110,12 @@ struct StoredBlockList {
   /// False for a holder of release 0.3, whose cluster this release's command must also recover. It sends neither of
   /// the last two fields of a block, and cannot decode an extended GenerationStart.
   bool is_extended = false;
+  /// The last this many accounts of HolderInventory::account_count may be those of an abandoned fork that an earlier
+  /// recovery has kept, although they are final.
+  uint32_t kept_account_count = 0;
 
-  /// `is_extended` is bit 1 of the byte of `is_complete`.
+  /// `is_extended` is bit 1 of the byte of `is_complete`. The last field is encoded only if it is not 0, as bit 2
+  /// shows.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
 };

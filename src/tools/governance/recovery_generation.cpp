@@ -1,5 +1,6 @@
 #include "governance/recovery_generation.hpp"
 
+#include <functional>
 #include <map>
 #include <ranges>
 
@@ -13,15 +14,20 @@ size_t count_holders(const ChainContext& chain) {
 }
 
 /// Returns the highest value of `field` that over a third of the holders reach, so that no liar can raise it, or 0.
-template <typename Value>
-Value find_confirmed_value(const ReportedRecovery& reported, Value HolderInventory::* field) {
+template <typename Field, typename Value = std::decay_t<std::invoke_result_t<Field, const HolderInventory&>>>
+Value find_confirmed_value(const ReportedRecovery& reported, Field field) {
   std::vector<Value> values;
   for (const auto& [report, signature] : reported.reports) {
-    if (report.node.role == NodeRole::producer) values.push_back(report.state.holder.*field);
+    if (report.node.role == NodeRole::producer) values.push_back(std::invoke(field, report.state.holder));
   }
   std::ranges::sort(values, std::greater());
   const size_t faulty_count = (count_holders(reported.chain) - 1) / 3;
   return faulty_count < values.size() ? values[faulty_count] : 0;
+}
+
+/// Returns the number of the holder's finalized accounts whose ids no lost block can have given to other owners.
+uint32_t count_certain_accounts(const HolderInventory& holder) {
+  return holder.account_count - std::min(holder.account_count, holder.stored_blocks.kept_account_count);
 }
 
 struct ReportedBlock {
@@ -304,7 +310,7 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
   start.holder_process_ids = list_holder_process_ids(reported);
   Generation& generation = start.generation;
   if (may_keep_abandoned_blocks(reported)) {
-    retire_accounts(generation, std::max(find_confirmed_value(reported, &HolderInventory::account_count),
+    retire_accounts(generation, std::max(find_confirmed_value(reported, count_certain_accounts),
                                          reported.chain.genesis.account_count));
   }
   // This start replaces the pending ones, so it must declare their losses too.

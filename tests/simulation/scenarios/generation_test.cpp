@@ -41,6 +41,19 @@ class GenerationScenarioTest : public LoadedClusterTest {
     }
   }
 
+  /// Waits until each holder has finalized `height`, and adds its headers and certificates to its backup.
+  void add_final_headers(Height height) {
+    for (uint32_t index = 0; index < holder_count; ++index) {
+      ClusterMember& holder = get_holder(index);
+      cluster.wait_until("the holder has the certificate",
+                         [&] { return holder.get_number("finalized_height") == height; });
+      for (const auto& [path, content] : holder.back_up_disk().image.files) {
+        if (path.extension() == ".headers" || path.extension() == ".certificates")
+          backups[index].image.files[path] = content;
+      }
+    }
+  }
+
   void restore_cluster() {
     for (ClusterMember& member : cluster.get_members()) {
       const auto [role, index] = member.get_id();
@@ -49,6 +62,25 @@ class GenerationScenarioTest : public LoadedClusterTest {
     for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
     waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
     expect_finality_halt(2s);
+  }
+
+  /// Like restore_cluster(), but `survivor` keeps running, and one holder gets a new child of `parent`. Returns it.
+  OrderedBlockPtr restore_with_later_fork(const BlockHeader& parent, ClusterMember& survivor) {
+    const uint64_t time_ms = survivor.host.get_runtime().scheduler.get_wall_time_ms();
+    OrderedBlockPtr kept_block = create_block({parent.height, parent.ordering_id}, time_ms, {}, current_rules_version,
+                                              count_final_accounts(), time_ms - parent.timestamp_ms);
+    for (ClusterMember& member : cluster.get_members()) {
+      const auto [role, index] = member.get_id();
+      if (&member != &survivor) member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
+    }
+    BlockStore::open(get_holder(stored_holder_index).host.get_file_system(), "/data/blocks",
+                     cluster.get_chain().chain_id, ClusterOptions().settings.producer.block_segment_height_count)
+        .value()
+        ->append_blocks(std::array{kept_block});
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
+    expect_finality_halt(2s);
+    return kept_block;
   }
 
   RecoveryDraft create_draft() {
@@ -174,21 +206,7 @@ TEST_F(GenerationScenarioTest, CustodyFromBeforeTheLossDoesNotReplaceKeptBlocks)
   ASSERT_GT(liar.get_number("available_height"), parent.height);
   ASSERT_GT(liar.get_number("proven_height"), parent.height);
   // The liar keeps running. One restored holder has a later block, which conflicts with those that have custody.
-  const uint64_t time_ms = liar.host.get_runtime().scheduler.get_wall_time_ms();
-  const OrderedBlockPtr kept_block =
-      create_block({parent.height, parent.ordering_id}, time_ms, {}, current_rules_version, count_final_accounts(),
-                   time_ms - parent.timestamp_ms);
-  for (ClusterMember& member : cluster.get_members()) {
-    const auto [role, index] = member.get_id();
-    if (&member != &liar) member.restore_disk(role == NodeRole::producer ? backups[index] : DiskBackup());
-  }
-  BlockStore::open(get_holder(stored_holder_index).host.get_file_system(), "/data/blocks", cluster.get_chain().chain_id,
-                   ClusterOptions().settings.producer.block_segment_height_count)
-      .value()
-      ->append_blocks(std::array{kept_block});
-  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
-  waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
-  expect_finality_halt(2s);
+  const OrderedBlockPtr kept_block = restore_with_later_fork(parent, liar);
 
   View view_floor = derive_view_floor(liar.host.get_runtime().scheduler.get_wall_time_ms());
   while (cluster.get_chain().get_leader(view_floor + 1) != liar.get_id().index) ++view_floor;
@@ -219,6 +237,82 @@ TEST_F(GenerationScenarioTest, BlocksAfterAnUncertifiedOpeningAreKeptWithoutAWar
   ASSERT_TRUE(governance.apply_draft(draft));
   EXPECT_EQ(wait_for_outcome(payment), Outcome::unknown_recipient);
   EXPECT_LE(unrelated.height, draft.get_kept_height());
+}
+
+TEST_F(GenerationScenarioTest, KeptAccountIsRetiredAlthoughASecondRestoreLosesTheStart) {
+  const AccountId account_id = count_final_accounts();
+  const Submission& opening = cluster.get_workload().submit_opening(0);
+  cluster.run_for(300ms);
+  for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
+  restore_cluster();
+  const RecoveryDraft first = create_draft();
+  // This leader finalizes the kept blocks, and does not order the start.
+  install_first_leader(first, "ignore-generation");
+  ASSERT_TRUE(governance.apply_draft(first));
+  add_final_headers(first.get_kept_height());
+  ASSERT_EQ(cluster.get_finalized_height(), first.get_kept_height());
+  ASSERT_EQ(count_final_accounts(), account_id + 1);
+
+  restore_cluster();
+  const RecoveryDraft second = create_draft();
+  EXPECT_THAT(governance.list_warnings(second), ElementsAre("witnesses_missing"));
+  ASSERT_EQ(second.generation.value().start.generation.lock_height, first.get_kept_height());
+  EXPECT_EQ(second.generation.value().start.generation.first_retired_account, account_id);
+  ASSERT_TRUE(governance.apply_draft(second));
+  EXPECT_EQ(wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1)), Outcome::unknown_recipient);
+  EXPECT_LE(opening.height, first.get_kept_height());
+}
+
+TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredWithoutAnEarlierRecovery) {
+  const AccountId account_id = count_final_accounts();
+  cluster.get_workload().submit_opening(0);
+  cluster.run_for(300ms);
+  for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.wait_until("the opening is final", [&] { return count_final_accounts() > account_id; });
+  crash_provers();
+  add_final_headers(cluster.get_finalized_height());
+  restore_cluster();
+  ASSERT_TRUE(governance.apply_draft(create_draft()));
+  EXPECT_EQ(wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1)), Outcome::applied);
+}
+
+TEST_F(GenerationScenarioTest, ValidatorThatMissedTheSurveyWithAConflictingLockNeedsASecondRecovery) {
+  store_transfer();
+  add_later_blocks(0);
+  const BlockHeader parent = cluster.get_checker().get_ledger().get_header(cluster.get_finalized_height());
+  ClusterMember& locked_validator = cluster.get_member(make_validator_id(0));
+  // Only that validator votes for the proposal that commits the transfer's block.
+  cluster.schedule_after_message(
+      [&](const SentMessage& message) {
+        if (!is_consensus_message<SignedProposal>(message)) return false;
+        const auto proposal = decode_alternative<ConsensusMessage, SignedProposal>(*message.bytes).value().proposal;
+        return proposal.commit_tip.height > parent.height;
+      },
+      [&] {
+        for (const uint32_t index : {1U, 2U, 3U}) cluster.get_member(make_validator_id(index)).host.crash();
+      });
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.wait_until("the validator is locked", [&] {
+    return locked_validator.read_durable_voting_record().value().locked_block.height > parent.height;
+  });
+  cluster.get_network().isolate({&locked_validator.host});
+  const OrderedBlockPtr kept_block = restore_with_later_fork(parent, locked_validator);
+  const DraftRequest request{.accepted_warnings = {"witnesses_missing", "nodes_missing", "blocks_conflict"}};
+  const RecoveryDraft first = governance.create_draft(request);
+  ASSERT_EQ(first.generation.value().start.kept_tip, kept_block->block->get_key());
+
+  // Every quorum now needs the locked validator.
+  cluster.get_member(make_validator_id(3)).host.crash();
+  cluster.get_network().heal();
+  ASSERT_TRUE(governance.apply_draft(first));
+  cluster.run_for(30s);
+  expect_known_failure("a validator that missed the survey and is locked on a conflicting block halts the chain",
+                       [&] { EXPECT_TRUE(waiting_transfer->record); });
+
+  const RecoveryDraft second = governance.create_draft(request);
+  ASSERT_TRUE(governance.apply_draft(second));
+  expect_generation(second);
 }
 
 TEST_F(GenerationScenarioTest, CustodyDoesNotKeepAPaymentToARetiredAccount) {
