@@ -19,3 +19,4 @@ start. The second recovery took the wallet as final, and a payment to the lost c
 
 **Not covered.** A replica whose link breaks while it fetches the kept blocks, and a shipping holder that missed the recovery and catches up through that range, at the
 moment when every disk is lost. A head that version 0.3.0 wrote in that range cannot be recognized.
+A [later fix](../consensus/kept-blocks-without-their-start.md) makes the next recovery retire those wallets whatever the copy holds, for blocks of rules version 4.
