@@ -29,3 +29,4 @@ These follow from reading, and have no test. The second recovery still retires t
 - its timestamp is not at least 1 s below the first recovery's view floor, as with a slow clock at the drafter.
 
 The second generation's `lock_height` is that of the kept blocks, above the first loss. Clients compare header hashes, and not that height.
+The history checker's `addresses` check reports a retired wallet at or below that height, so a workload with such a copy would need an exception there.
