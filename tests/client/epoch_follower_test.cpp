@@ -43,6 +43,25 @@ class ScriptedProducer final : public TransportHandler {
   const Script& script_;
 };
 
+/// A bootstrap endpoint without a hand-over, which answers each status with an equal one.
+class OutdatedEndpoint final : public TransportHandler {
+ public:
+  explicit OutdatedEndpoint(const Runtime& runtime) : runtime_(runtime) {}
+
+  void on_connected(NodeId) override { ++connection_count; }
+  void on_disconnected(NodeId) override {}
+
+  Status on_message(NodeId peer, Channel channel, ByteSpan) override {
+    runtime_.transport.send(peer, channel, encode_shared<MembershipMessage>(EpochStatus{0}));
+    return {};
+  }
+
+  size_t connection_count = 0;
+
+ private:
+  Runtime runtime_;
+};
+
 /// Epoch 1 adds producer 4, and epoch 2 removes validator 0.
 class EpochFollowerTest : public testing::Test {
  protected:
@@ -96,6 +115,15 @@ TEST_F(EpochFollowerTest, AnswerWaitsForTheHandoversAndNewProducerIsUsed) {
 TEST_F(EpochFollowerTest, AnswerWithoutItsHandoversIsInvalid) {
   script.handovers.pop_back();
   EXPECT_EQ(fetch_headers(start_client(), 0), "answer_invalid");
+}
+
+TEST_F(EpochFollowerTest, ClientLeavesEachOutdatedEndpointAfterThreeSeconds) {
+  for (SimulatedHost* host : simulator.get_hosts()) host->crash();
+  SimulatedHost& endpoint = simulator.add_host(make_producer_id(5));
+  endpoint.start([](Runtime& runtime) { return std::make_unique<OutdatedEndpoint>(runtime); });
+  start_client();
+  simulator.run_for(32s);
+  EXPECT_GE(endpoint.get_node<OutdatedEndpoint>().connection_count, 10);
 }
 
 TEST_F(EpochFollowerTest, ForgedHandoverIsRejected) {

@@ -34,6 +34,7 @@ void EpochFollower::report_epoch(NodeId peer, Peer& state) const {
 Status EpochFollower::handle_message(NodeId peer, ByteSpan message) {
   const auto decoded = decode<MembershipMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
+  if (peer == bootstrap_peer) bootstrap_.note_response();
   const auto* batch = std::get_if<HandoverBatch>(&*decoded);
   if (batch == nullptr) return {};
   Status status = dependencies_.epochs.add_handovers(batch->handovers);
