@@ -192,8 +192,7 @@ TEST_F(DaemonTest, UnknownKeyWaitsForItsAdmissionAtAConfiguredEndpoint) {
   const NodeId newcomer = make_validator_id(4);
   const std::array endpoints{LoopbackSocket::reserve_port(), LoopbackSocket::reserve_port()};
   write_key(newcomer);
-  std::ofstream(config_path, std::ios::app)
-      << fmt::format("producer_endpoints = '{},{}'\n", endpoints[0].get_address(), endpoints[1].get_address());
+  std::ofstream(config_path, std::ios::app) << fmt::format("producer_endpoints = '{}'\n", endpoints[0].get_address());
   auto exit_code =
       std::async(std::launch::async, [&] { return run_with_arguments({"--config", config_path.c_str()}); });
   const auto has_status = [&](const char* text) {
@@ -203,9 +202,12 @@ TEST_F(DaemonTest, UnknownKeyWaitsForItsAdmissionAtAConfiguredEndpoint) {
   EXPECT_EQ(get_response("/readyz").status, 503);
   EXPECT_EQ(get_response("/v1/blocks/0").status, 503);
 
-  // The producers are not at their addresses in the genesis. The node takes a hand-over from no single one.
-  const Handover handover =
-      TestChain(chain.genesis).make_handover(chain.genesis_header, {.validators = {{4, make_test_validator(4)}}});
+  // The producers are not at their addresses in the genesis. Only the hand-over names that of the second sender.
+  ProducerMember moved_producer = chain.membership.producers[1];
+  moved_producer.address = endpoints[1].get_address();
+  const Handover handover = TestChain(chain.genesis)
+                                .make_handover(chain.genesis_header, {.validators = {{4, make_test_validator(4)}},
+                                                                      .producers = {{1, moved_producer}}});
   const auto run_producer = [&](uint32_t index, const Callback& while_running) {
     const NodeId producer_id = make_producer_id(index);
     const auto producer = Host::create(chain, {.self = producer_id,

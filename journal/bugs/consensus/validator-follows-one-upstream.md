@@ -14,4 +14,4 @@
 
 **Cost.** A new node needs a second bootstrap link, and a lagging validator with one upstream needs one, after 2 s. No message changes.
 
-**What remains.** Two members of one copy suffice, and so does one for a validator whose headers end before the fork (`adoption_foreign_upstream`).
+**What remains.** Two members of one copy suffice, and so does one for a validator whose headers end before the fork (`adoption_foreign_upstream`), or [that no other peer answers](single-endpoint-stopped-at-an-activation.md).

@@ -3,6 +3,6 @@
 **Found by** the full CI, after a node that awaits admission began to need a hand-over from two senders.
 
 `UnknownKeyWaitsForItsAdmissionAtAConfiguredEndpoint` ran one producer, so the node rightly never stored the hand-over, and the test timed out.
-It now runs two at two configured endpoints, neither at its address in the genesis. Its assertions and timeout are unchanged.
+It now runs two, neither at its address in the genesis. One is configured, and only the hand-over names the other's address. Its assertions and timeout are unchanged.
 
-With one configured endpoint, a real node learns the other holders' addresses from the hand-overs that this endpoint sends, and asks one of them.
+With one configured endpoint, a real node learns the other holders' addresses from the hand-overs that this endpoint sends, and asks one of them. That failed [across an activation](../consensus/single-endpoint-stopped-at-an-activation.md).

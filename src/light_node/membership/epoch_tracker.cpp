@@ -95,7 +95,11 @@ Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
   }
   auto decoded = decode<MembershipMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
-  if (peer == bootstrap_peer) bootstrap_.note_response();
+  if (peer == bootstrap_peer) {
+    bootstrap_.note_response();
+    const std::optional<PublicKey> key = bootstrap_link_ ? bootstrap_link_->find_bootstrap_key() : std::nullopt;
+    if (std::exchange(bootstrap_key_, key) != key) sole_sender_time_ = dependencies_.runtime.scheduler.get_time();
+  }
   if (const auto* status = std::get_if<EpochStatus>(&*decoded)) return handle_status(peer, *status);
   if (const auto* recovery = std::get_if<HaltMessage>(&*decoded)) {
     if (const auto* survey = std::get_if<SignedSurvey>(recovery)) handle_survey(*survey);
@@ -364,6 +368,7 @@ void EpochTracker::run_tick() {
     }
   }
   const bool has_member_link = !peers_.empty() && is_member_role(peers_.begin()->first.role);
+  if (has_member_link || !needs_reports) sole_sender_time_ = dependencies_.runtime.scheduler.get_time();
   bootstrap_.update_attempt(has_member_link && !is_delivery_in_doubt && !needs_repair && !needs_reports &&
                             !is_comparing());
 }

@@ -170,6 +170,9 @@ class EpochTracker final : public TransportHandler {
   std::optional<TimePoint> release_change_time_;
   /// When a block last became final, or the node started.
   TimePoint progress_time_;
+  /// Since then, the node has had a candidate, no link to a member, and answers only from `bootstrap_key_`.
+  TimePoint sole_sender_time_ = dependencies_.runtime.scheduler.get_time();
+  std::optional<PublicKey> bootstrap_key_;
   /// From then on, is_comparing() continues at `compared_epoch_`.
   TimePoint comparison_time_;
   Epoch compared_epoch_ = 0;

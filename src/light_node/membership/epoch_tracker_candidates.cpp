@@ -9,6 +9,8 @@ namespace {
 /// A holder counts its chain as halted once nothing has become final for this long, while a candidate has waited.
 constexpr Duration halt_duration_min = 15s;
 constexpr uint64_t halted_tick_count_min = 30;
+/// Longer than a bootstrap attempt, in which the node dials every endpoint that it knows.
+constexpr Duration second_sender_timeout = 15s;
 
 }  // namespace
 
@@ -56,6 +58,11 @@ size_t EpochTracker::count_trusted_handovers(const std::set<NodeId>& senders,
                                              std::span<const Handover> handovers) const {
   if (is_surveyed_ && !dependencies_.is_chain_running()) return handovers.size();
   const bool has_trusted_sender = std::ranges::any_of(senders, [this](NodeId peer) { return is_trusted_peer(peer); });
+  // A batch ends at an activation, so it may name no holder that still exists and could be the second sender.
+  if (has_trusted_sender && handovers.back().delta.release &&
+      dependencies_.runtime.scheduler.get_time() >= sole_sender_time_ + second_sender_timeout) {
+    return handovers.size();
+  }
   const auto& is_header_linked = dependencies_.is_header_linked;
   return has_trusted_sender && is_header_linked && is_header_linked(handovers.front().finality.headers.front()) ? 1 : 0;
 }
