@@ -17,5 +17,5 @@ The first attempt compared only the highest certificate. It failed once holders 
 
 **Cost.** After a survey, a holder that is catching up reads one header for each replica at each update, and counts as importing until it has caught up.
 
-If the validators have a later block than any replica, that block is lost, and the draft stops with `block_data_missing` until they are erased and the holders restored again. The restore procedure did not name that step,
-and now does. From reading, the same step is needed if the validators have pruned the headers after the backup, because the import does not fill a gap in the headers.
+If the validators have a later block than any replica, that block is lost, and the draft stops with `block_data_missing` until they are erased. The restore procedure did not name that step,
+and now does. Restored holders [no longer store](restored-holders-stored-lost-headers.md) the validators' headers.

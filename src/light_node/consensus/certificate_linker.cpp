@@ -52,6 +52,12 @@ bool CertificateLinker::is_chain_running() const {
          dependencies_.context.get_time() < dependencies_.certificates.get_finality_time() + stall_timeout;
 }
 
+// A restored holder that stored the header of a lost block could give that block up only by another restore.
+bool CertificateLinker::is_comparison_only(NodeId peer, const Sender& sender) const {
+  return dependencies_.context.self.role == NodeRole::producer && peer.role != NodeRole::producer &&
+         !sender.has_conflict && !is_chain_running();
+}
+
 void CertificateLinker::advance() {
   const TimePoint now = dependencies_.context.get_time();
   for (const NodeId peer : std::set(pending_senders_)) {
@@ -119,8 +125,13 @@ Status CertificateLinker::handle_response(NodeId sender, const HeaderResponse& r
   }
   if (HeaderTree::get_key(make_reference(response.headers.back())) != state.request->key) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_header_chain(response.headers));
-  for (const BlockHeader& header : response.headers) dependencies_.headers.add_header(header);
   state.is_answered = true;
+  const HeaderTree::Key final_key = HeaderTree::get_key(make_reference(dependencies_.headers.get_final_header()));
+  if (HeaderTree::get_parent_key(response.headers.front()) == final_key && is_comparison_only(sender, state)) {
+    state.is_checked = true;
+    return {};
+  }
+  for (const BlockHeader& header : response.headers) dependencies_.headers.add_header(header);
   return {};
 }
 
@@ -139,7 +150,7 @@ void CertificateLinker::add_proof(NodeId sender, const FinalityProof& proof) {
   state.is_checked = true;
   if (!finality.check_no_conflict(parent)) {
     state.has_conflict = true;
-  } else if (parent.height == dependencies_.headers.get_final_header().height) {
+  } else if (parent.height == dependencies_.headers.get_final_header().height && !is_comparison_only(sender, state)) {
     // A proof that skips pruned headers would show no link.
     finality.add_proof(proof);
   }

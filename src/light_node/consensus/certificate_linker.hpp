@@ -74,6 +74,8 @@ class CertificateLinker {
 
   Verdict decide_certificate(Sender& sender, const QuorumCertificate& certificate);
   bool is_chain_running() const;
+  /// Returns true if the headers of `peer` that continue the final chain must only be compared, not stored.
+  bool is_comparison_only(NodeId peer, const Sender& sender) const;
   Request select_request(const Sender& sender) const;
   void request_headers(NodeId peer, Sender& sender);
 

@@ -62,7 +62,7 @@ class SurvivingReplicaTest : public ReplicaTest {
     restore_members(/*keeps_validators=*/true);
     cluster.wait_until("the validators have left the replica's view",
                        [&] { return get_holder(0).get_number("view") > replica_view + 1; });
-    EXPECT_LT(get_holder(0).get_number("finalized_height"), replica_height);
+    expect_no_import();
     EXPECT_THAT(governance->list_warnings(create_draft()), ElementsAre("not_halted"));
     wait_for_progress(30s);
     replica.wait_until_current();
@@ -114,6 +114,13 @@ TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksIfTheValidatorsSurviveInALate
   apply_change({.producers = {{3, cluster.get_chain().membership.producers[3]}}});
   cluster.run_for(1s);
   expect_import_with_surviving_validators();
+}
+
+TEST_F(SurvivingReplicaTest, RestoredHoldersStoreNoHeaderOfSurvivingValidators) {
+  restore_members(/*keeps_validators=*/true);
+  cluster.run_for(20s);
+  EXPECT_GE(get_holder(0).get_number("certified_height"), replica_height);
+  expect_no_import();
 }
 
 TEST_F(SurvivingReplicaTest, AnswerAboveTheMessageSizeOfAClientArrives) {
