@@ -99,14 +99,35 @@ TEST_F(CertifiedEndTest, BackupAwaitsTheBlockOfACertificate) {
   EXPECT_TRUE(back_up_source().is_complete());
 }
 
-TEST_F(CertifiedEndTest, BlockWhoseSyncHasNotEndedIsOmitted) {
+TEST_F(CertifiedEndTest, BlockWhoseSyncHasNotEndedIsAwaited) {
   finalize_blocks(3);
   const auto offset_path = list_segment_files(file_system, source_directory / "blocks", ".offsets").at(1);
   const uintmax_t size = std::filesystem::file_size(offset_path);
   store_blocks(4, 4);
+  const auto synced_path = directory.get_path() / "synced.offsets";
+  std::filesystem::copy_file(offset_path, synced_path);
   std::filesystem::resize_file(offset_path, size);
+  const std::jthread holder([&] {
+    std::this_thread::sleep_for(200ms);
+    std::filesystem::rename(synced_path, offset_path);
+    std::this_thread::sleep_for(200ms);
+    finalize_blocks(4);
+  });
+  EXPECT_EQ(back_up_source().final_height, 4);
+  EXPECT_EQ(count_copied_blocks(), 4);
+}
+
+// A copy of a disk can have the modification times of a running holder.
+TEST_F(CertifiedEndTest, BackupKeepsBlocksWithoutOffsetsDespiteARecentCertificate) {
+  finalize_blocks(3);
+  const auto offset_path = list_segment_files(file_system, source_directory / "blocks", ".offsets").at(1);
+  const uintmax_t size = std::filesystem::file_size(offset_path);
+  store_blocks(4, blocks.size());
+  std::filesystem::resize_file(offset_path, size);
+  std::filesystem::last_write_time(source_directory / finality_copy_path,
+                                   std::filesystem::file_time_type::clock::now() - 3s);
   EXPECT_EQ(back_up_source().final_height, 3);
-  EXPECT_EQ(count_copied_blocks(), 3);
+  EXPECT_EQ(count_copied_blocks(), blocks.size());
 }
 
 TEST_F(CertifiedEndTest, BackupAfterAPowerLossKeepsBlocksWithoutOffsets) {

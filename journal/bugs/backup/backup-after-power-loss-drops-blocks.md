@@ -9,4 +9,4 @@ The backup was `complete`, and had 8 of the 20 KiB of blocks. A recovery from it
 
 **Test.** `CertifiedEndTest.BackupAfterAPowerLossKeepsBlocksWithoutOffsets` failed without the fix. With it, the tester's recovery keeps the payment.
 
-**Cost.** The backup of an idle holder can end with a block that was in sync, without its certificate. A copy of a disk that resets modification times looks like a running holder for 5 s.
+**Cost.** The backup of an idle holder can end with a block that was in sync, without its certificate. A copy of a disk that resets modification times looked like a running holder for 5 s, until a [later fix](backup-of-fresh-copy-drops-blocks.md).

@@ -10,7 +10,7 @@ A recovery from such a backup can retire a wallet, or warn with `recipient_uncer
 
 **Fix.** The end of a file is the committed size of the same offset records that list the tail, and the tail starts at the certificate.
 
-**Tests.** `CertifiedEndTest.BlockWhoseSyncHasNotEndedIsOmitted` and `TailIsAwaitedWhileAHeaderPrecedesItsCertificate`. Both failed without the fix.
+**Tests.** `CertifiedEndTest.BlockWhoseSyncHasNotEndedIsAwaited` ([since replaced](backup-of-fresh-copy-drops-blocks.md), it first expected the omission) and `TailIsAwaitedWhileAHeaderPrecedesItsCertificate`. Both failed without the fix.
 
 **Cost.** None.
 

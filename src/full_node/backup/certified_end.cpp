@@ -65,7 +65,10 @@ class StoredTail {
     for (const auto& [first_height, path] : paths | std::views::reverse) {
       const std::shared_ptr<const RecordLog> log = open_shared_log(path);
       const ListedBlocks listed = read_listed_blocks(path);
-      file_sizes_[first_height] = listed.committed_size;
+      const uint64_t size = std::max<uint64_t>(listed.committed_size, RecordLog::first_record_offset);
+      file_sizes_[first_height] = size;
+      if (const auto record = log ? log->find_next_record(size) : std::nullopt)
+        unlisted_offsets_[first_height] = record->offset;
       for (const auto& [key, offset] : listed.offsets) {
         if (log && key.height > final_height) blocks_[key] = {log, offset};
       }
@@ -76,6 +79,14 @@ class StoredTail {
   bool is_empty() const { return blocks_.empty(); }
   /// Returns, by first height, where the blocks of this tail end in their files.
   const std::map<Height, uint64_t>& get_file_sizes() const { return file_sizes_; }
+
+  /// Returns true if an intact block without an offset starts before `end`.
+  bool has_unlisted_block(const BlockLogEnd& end) const {
+    return std::ranges::any_of(end.file_sizes, [&](const auto& file) {
+      const auto entry = unlisted_offsets_.find(file.first);
+      return entry != unlisted_offsets_.end() && entry->second < file.second;
+    });
+  }
 
   /// Returns the height of the highest descendant of `ancestor`, or its own.
   Height find_descendant_height(const BlockKey& ancestor) {
@@ -114,6 +125,8 @@ class StoredTail {
 
   std::map<BlockKey, Entry> blocks_;
   std::map<Height, uint64_t> file_sizes_;
+  /// Of the first block that the offset file does not list, by the first height of its segment.
+  std::map<Height, uint64_t> unlisted_offsets_;
 };
 
 StoredFinality scan_finality(const fs::path& data_directory) {
@@ -173,14 +186,22 @@ std::optional<BlockLogEnd> wait_for_final_log_end(const fs::path& data_directory
   }
   // A scan can find a header without its certificate, and descendants are searched from the certificate.
   const StoredFinality initial = scan_finality(data_directory);
-  StoredTail tail(data_directory,
-                  initial.certificate ? initial.certificate->vote.justify_tip.height : initial.header_height);
-  // A block that a running node is still syncing is not awaited, so it counts as a later one. A stopped node may have
-  // attested a block without an offset, because a power loss drops unsynced offsets.
-  if (has_recent_certificate(data_directory)) {
-    for (const auto& [first_height, size] : tail.get_file_sizes()) end.file_sizes[first_height] = size;
-  }
+  const Height initial_height =
+      initial.certificate ? initial.certificate->vote.justify_tip.height : initial.header_height;
   const auto deadline = std::chrono::steady_clock::now() + log_end_timeout;
+  const auto wait_for_next_poll = [&] {
+    if (!has_recent_certificate(data_directory) || std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(poll_interval);
+    return true;
+  };
+  // A running node lists a block after its sync. A stopped node may have attested an unlisted block, because a power
+  // loss drops unsynced offsets. So no block that is already stored may count as a later one.
+  StoredTail tail(data_directory, initial_height);
+  while (tail.has_unlisted_block(end)) {
+    if (!wait_for_next_poll()) return std::nullopt;
+    tail = StoredTail(data_directory, initial_height);
+  }
+  for (const auto& [first_height, size] : tail.get_file_sizes()) end.file_sizes[first_height] = size;
   while (true) {
     const StoredFinality finality = scan_finality(data_directory);
     if (!finality.certificate && tail.is_empty()) return end;
@@ -189,8 +210,7 @@ std::optional<BlockLogEnd> wait_for_final_log_end(const fs::path& data_directory
       end.height = tail.find_descendant_height({final_block.height, final_block.ordering_id});
       if (end.height <= finality.header_height) return end;
     }
-    if (!has_recent_certificate(data_directory) || std::chrono::steady_clock::now() >= deadline) return std::nullopt;
-    std::this_thread::sleep_for(poll_interval);
+    if (!wait_for_next_poll()) return std::nullopt;
   }
 } catch (const IoError&) {
   return std::nullopt;
