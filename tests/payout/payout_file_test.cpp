@@ -259,7 +259,7 @@ TEST_F(PayoutFileTest, NumberInThePositionOfAUnitIsRefused) {
   profile.ignored_texts = {"Currency code"};
   const std::string table = "id,recipient,amount\na,2,5\n";
   for (const char* text : {"Currency: 978", "Currency,,978", "Currency code,,978", "Amounts in,,1000", "Amounts in 0.1",
-                           "Currency: SUM"}) {
+                           "Currency: SUM", "Currency (payout): 978", "Currency for payments,,978", "Currency\n978"}) {
     for (const std::string& file : {text + ("\n" + table), table + text})
       EXPECT_THAT(read_rows(file, 1, 500), StartsWith("error currency_mismatch")) << file;
   }
@@ -340,7 +340,9 @@ TEST_F(PayoutFileTest, SubtotalsAreRefusedDespiteControlValuesThatIncludeThem) {
 
 TEST_F(PayoutFileTest, MisreadFileIsRefusedDespiteControlValuesFromTheSameReading) {
   for (const auto& [text, row_count, total] : {std::tuple("id,recipient,amount,reference\na,7,1,250", 1, 100),
-                                               {"id,recipient,amount\na,2,5\nb,3,6\nTotal 2027,8,11", 3, 2200}}) {
+                                               {"id,recipient,amount\na,2,5\nb,3,6\nTotal 2027,8,11", 3, 2200},
+                                               {"id,recipient,amount\nSales,8,11\na1,2,5\nb1,3,6\nc1,4,1", 4, 2300},
+                                               {"id,recipient,amount\na1,2,5\nSales,8,5\nb1,3,6", 3, 1600}}) {
     const bool is_accepted = read_file(text, row_count, total).has_value();
     expect_known_failure("control values from a misread file confirm the misreading",
                          [&] { EXPECT_FALSE(is_accepted); });

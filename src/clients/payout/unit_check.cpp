@@ -1,5 +1,6 @@
 #include "payout/unit_check.hpp"
 
+#include <fmt/ranges.h>
 #include <unicode/uchar.h>
 #include <unicode/unistr.h>
 
@@ -12,9 +13,11 @@ namespace {
 /// No sequence of these states a unit, except "sum" after a unit prefix. A word that is missing here costs an
 /// --ignore-text, never a wrong payment.
 constexpr auto neutral_words = std::to_array<std::string_view>(
-    {"amount", "amounts", "currency", "for",    "gross",  "in",       "net",       "pay",      "payment",  "payments",
-     "payout", "payroll", "salaries", "salary", "sum",    "subtotal", "total",     "january",  "february", "march",
-     "april",  "may",     "june",     "july",   "august", "october",  "september", "november", "december"});
+    {"amount", "amounts", "currency", "for", "gross", "in", "net", "pay", "payment", "payments", "payout", "payroll",
+     "salaries", "salary", "sum", "subtotal", "total"});
+constexpr auto month_names =
+    std::to_array<std::string_view>({"january", "february", "march", "april", "may", "june", "july", "august",
+                                     "september", "october", "november", "december"});
 /// A number after one of these may be a scale or a numeric currency code, such as 978.
 constexpr auto unit_prefixes = std::to_array<std::string_view>({"ccy", "code", "currency", "in", "unit", "units"});
 constexpr std::u16string_view neutral_punctuation = u" .,:;-_/()";
@@ -82,8 +85,10 @@ bool UnitCheck::is_neutral_text(std::string_view text, bool is_total, bool& foll
       const std::string folded_word = fold_text(word);
       const bool is_neutral_word =
           std::ranges::count(neutral_words, folded_word) != 0 && !(follows_unit_prefix && folded_word == "sum");
-      if (!is_neutral_word && !parser_.names_currency(word)) is_neutral = false;
-      follows_unit_prefix = std::ranges::count(unit_prefixes, folded_word) != 0;
+      if (!is_neutral_word && std::ranges::count(month_names, folded_word) == 0 && !parser_.names_currency(word))
+        is_neutral = false;
+      follows_unit_prefix =
+          std::ranges::count(unit_prefixes, folded_word) != 0 || (follows_unit_prefix && is_neutral_word);
     }
   }
   return is_neutral;
@@ -98,6 +103,8 @@ Status UnitCheck::check_fields(std::span<const std::string> fields, std::optiona
                                                     parser_.read_amount(field, ',').is_well_formed);
     if (!field.empty() && !is_neutral_text(field, is_total, follows_unit_prefix)) text.append(" ").append(field);
   }
+  // The unit of a prefix that ends the line may be a number in the next line.
+  if (text.empty() && follows_unit_prefix) text = fmt::format("{}", fmt::join(fields, " "));
   if (text.empty() || ignored_texts_.contains(fold_text(text))) return {};
   text = convert_to_utf8(normalize_text(text));
   return make_error("currency_mismatch",
