@@ -38,6 +38,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [sdk-idempotency-store](decisions/clients/sdk-idempotency-store.md): Binding a caller's key to a nonce, and fencing other stores
 - [sdk-stateless-wallet](decisions/clients/sdk-stateless-wallet.md): The SDK's wallet keeps no state
 - [sdk-verification](decisions/clients/sdk-verification.md): The cost of verifying receipts in JavaScript
+- [self-contained-receipts](decisions/clients/self-contained-receipts.md): A receipt file keeps every hand-over, also under a checkpoint
 - [shown-values](decisions/clients/shown-values.md): A file is paid only as it is shown
 - [stale-reads](decisions/clients/stale-reads.md): Stale reads
 - [token-distribution](decisions/clients/token-distribution.md): Distributing tokens, and the wallets of a registrar
@@ -46,12 +47,14 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [a-start-names-processes](decisions/consensus/a-start-names-processes.md): A generation's start names the holders' processes
 - [central-leader](decisions/consensus/central-leader.md): Preferring a central leader
+- [certificates-link-by-hash](decisions/consensus/certificates-link-by-hash.md): A peer's certificate must link to the final headers
 - [certified-backups](decisions/consensus/certified-backups.md): Backups end at a certificate
 - [consensus](decisions/consensus/consensus.md): Two vote rounds, a stable leader, and how a restarted validator rejoins
 - [custody-generations](decisions/consensus/custody-generations.md): Custody certificates name the generation
 - [generations](decisions/consensus/generations.md): Generations: the interval between a lossy recovery and its declaration
 - [halt-recovery](decisions/consensus/halt-recovery.md): Resuming after a third of the voting records is lost
 - [handover-acceptance](decisions/consensus/handover-acceptance.md): Which hand-overs a node accepts
+- [kept-accounts-follow-from-the-certificate](decisions/consensus/kept-accounts-follow-from-the-certificate.md): Kept accounts follow from the last final block and its certificate
 - [locks-without-proofs](decisions/consensus/locks-without-proofs.md): Locks without proofs: validators claim them
 - [lost-addresses](decisions/consensus/lost-addresses.md): Lost addresses: retire kept wallets, and suspend openings
 - [lost-handovers](decisions/consensus/lost-handovers.md): Hand-overs of a lost chain
@@ -78,10 +81,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/ledger
 
+- [approvals-during-a-suspension](decisions/ledger/approvals-during-a-suspension.md): During a suspension, governance approves what moves funds or control
 - [batch-verification](decisions/ledger/batch-verification.md): Batch verification under the cofactorless rule
 - [commit-thread](decisions/ledger/commit-thread.md): The commit thread's critical path
 - [curve-backends](decisions/ledger/curve-backends.md): One Ed25519 implementation for three instruction sets
-- [finality-bounds](decisions/ledger/finality-bounds.md): A block relies only on finality that its holders have synced
+- [finality-bounds](decisions/ledger/finality-bounds.md): Rules version 4: new wallets, key recovery and reservations
 - [genesis-keys](decisions/ledger/genesis-keys.md): Deriving 40 million development keys
 - [governance-signs-the-generation](decisions/ledger/governance-signs-the-generation.md): Governance signs the generation
 - [nonce-tree](decisions/ledger/nonce-tree.md): A trie of bitmap pages, without the limit of 1,024 gaps
@@ -142,6 +146,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [data-path](decisions/ordering/data-path.md): Packing transactions between producers and on disk
 - [ingress](decisions/ordering/ingress.md): Receipts without races, and sharing queues
 - [producer-cpu](decisions/ordering/producer-cpu.md): A producer's threads and memory at high rates
+- [resource-weight](decisions/ordering/resource-weight.md): One resource weight
 - [throughput-ceiling](decisions/ordering/throughput-ceiling.md): Toward a million transfers a second, and why it is missed
 
 ## decisions/proving
@@ -212,6 +217,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [finality-gap](measurements/finality-gap.md): A gap that `bench` under-reported, and the corrected figures
 - [four-sites](measurements/four-sites.md): The reference deployment with aggregators and admission credits
 - [full-size-runs](measurements/full-size-runs.md): The overlapped protocol at full size, and its misses
+- [limits-on-many-hosts](measurements/limits-on-many-hosts.md): The three failures, overload and a soak on many hosts
 - [one-machine-ceiling](measurements/one-machine-ceiling.md): The ceiling of one machine
 - [one-machine](measurements/one-machine.md): Throughput on 32 cores, and other ledgers
 - [payday](measurements/payday.md): Payday for 50,000 apps
@@ -224,9 +230,12 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## reviews
 
+- [approvals-during-a-suspension](reviews/approvals-during-a-suspension.md): Test and review of the approvals during a suspension
 - [apps-and-repaired-tests](reviews/apps-and-repaired-tests.md): Check of replicas, subscriptions and tokens, and review of the repaired tests
 - [certified-backups-and-late-changes](reviews/certified-backups-and-late-changes.md): Review of the loss that certified backups leave, and of nine late changes
 - [changed-tests-review](reviews/changed-tests-review.md): A review of the tests that changed after version 0.2.0
+- [clients-of-two-releases](reviews/clients-of-two-releases.md): The clients of 0.3.0 and 0.4.0, under faults
+- [core-under-link-and-process-faults](reviews/core-under-link-and-process-faults.md): The core under link, process and clock faults
 - [curve-and-test-review](reviews/curve-and-test-review.md): A review of the curve code and of replaced tests
 - [custody-generations-and-lock-claims](reviews/custody-generations-and-lock-claims.md): Review of custody generations and lock claims
 - [design-review](reviews/design-review.md): A review of layering and repeated logic
@@ -242,12 +251,18 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [kept-payments-and-replica-import](reviews/kept-payments-and-replica-import.md): Review of the rule for kept payments, and of the tests that changed with it
 - [last-fixes-of-testers](reviews/last-fixes-of-testers.md): The testers' own fixes
 - [limits-tokens-and-reports](reviews/limits-tokens-and-reports.md): Check of the fixes for limits, sealed registries and members' reports
+- [linked-certificates-and-two-senders](reviews/linked-certificates-and-two-senders.md): Test of linked certificates, the rule of two senders and the replica import
 - [mutations-seeds-and-parsers](reviews/mutations-seeds-and-parsers.md): Mutations, long simulations, changed tests and parsers before version 0.3
+- [object-damage-and-new-fuzz-targets](reviews/object-damage-and-new-fuzz-targets.md): Further seeds of the damaged store, file variants, and seven fuzz targets
 - [object-store-fixes](reviews/object-store-fixes.md): Review of the fixes to backups and object stores
+- [operator-tools-across-releases](reviews/operator-tools-across-releases.md): The operator's tools across the switch of releases
 - [payout-file-checks](reviews/payout-file-checks.md): A test of the later checks of payout files
 - [payout-files-and-clients](reviews/payout-files-and-clients.md): A test of the fixes to payout files and clients
+- [payout-text-and-download-fixes](reviews/payout-text-and-download-fixes.md): A test of the fixes for titles, totals, lost blocks and lost heads
+- [replaced-tests-of-0.4](reviews/replaced-tests-of-0.4.md): Tests that were replaced between 0.3.0 and 0.4
 - [replica-skip-expiries-and-python-exit](reviews/replica-skip-expiries-and-python-exit.md): The fixes of the replica's skip, the pacing of expiries and the Python exit
 - [reservations-halts-and-upgrades](reviews/reservations-halts-and-upgrades.md): Check of reservations, reads during a halt, object storage and upgrades
+- [resource-weights-and-disk-stalls](reviews/resource-weights-and-disk-stalls.md): Test of the resource weight, and of the allowance for the own disk
 - [restores-and-full-disks](reviews/restores-and-full-disks.md): Test of the fixes for restores and full disks
 - [restores-and-mixed-releases](reviews/restores-and-mixed-releases.md): Restores, late recoveries and mixed releases
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
@@ -255,6 +270,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
 - [tests-loosened-before-0.3](reviews/tests-loosened-before-0.3.md): Eight changes that loosened tests before version 0.3
 - [threads-replay-and-id-pages](reviews/threads-replay-and-id-pages.md): Threads, grouped replay and pages of ids
+- [unreadable-headers-and-full-disks](reviews/unreadable-headers-and-full-disks.md): Test of the fixes for unreadable headers, full disks and slow leaders
 
 ## bugs/api
 
@@ -281,6 +297,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [quota-refuses-own-request](bugs/api/quota-refuses-own-request.md): A request exhausted its own query quota
 - [refusal-revealed-balance](bugs/api/refusal-revealed-balance.md): An overload refusal depended on another account's balance
 - [refused-key-could-execute](bugs/api/refused-key-could-execute.md): A permanently refused account key could execute
+- [registrar-token-waits-for-a-lost-wallet](bugs/api/registrar-token-waits-for-a-lost-wallet.md): After a restore, a registrar's token got `not_ready` for a lost wallet for ever
 - [registry-publication-over-slow-link](bugs/api/registry-publication-over-slow-link.md): A large sealed registry could not be published over a slow uplink
 - [request-flood-stops-finality](bugs/api/request-flood-stops-finality.md): A client without a token stopped finality
 - [restored-registry-deletes-tokens](bugs/api/restored-registry-deletes-tokens.md): The second change to a restored sealed registry deleted tokens on every node
@@ -301,29 +318,40 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## bugs/backup
 
+- [advice-for-damaged-head-omitted-blocks](bugs/backup/advice-for-damaged-head-omitted-blocks.md): The advice for a damaged head selected a shorter chain
 - [backup-across-handover-fork](bugs/backup/backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
 - [backup-after-block-repair](bugs/backup/backup-after-block-repair.md): No backup was complete after a block had been repaired
 - [backup-after-interrupted-restore](bugs/backup/backup-after-interrupted-restore.md): After an interrupted restore, later backups could not be restored
+- [backup-after-power-loss-drops-blocks](bugs/backup/backup-after-power-loss-drops-blocks.md): The backup of a holder that had lost power dropped attested blocks
 - [backup-check-link-cycles](bugs/backup/backup-check-link-cycles.md): The backup's output check hung on link cycles, and missed a link
 - [backup-hid-corruption](bugs/backup/backup-hid-corruption.md): A backup omitted corrupt files from its report
 - [backup-hid-missing-blocks](bugs/backup/backup-hid-missing-blocks.md): A backup that lacked most blocks reported none missing
 - [backup-incomplete-during-handover](bugs/backup/backup-incomplete-during-handover.md): A healthy holder's backup was incomplete if an epoch ended during it
 - [backup-inside-linked-store](bugs/backup/backup-inside-linked-store.md): A backup could be written into a linked store
 - [backup-of-emptied-directory](bugs/backup/backup-of-emptied-directory.md): A backup succeeded although its source was emptied meanwhile
+- [backup-of-fresh-copy-drops-blocks](bugs/backup/backup-of-fresh-copy-drops-blocks.md): The backup of a fresh copy of a disk dropped attested blocks
 - [backup-of-unreadable-pruned-height](bugs/backup/backup-of-unreadable-pruned-height.md): An unreadable `pruned-height` failed a whole backup
 - [backup-unrepaired-damage](bugs/backup/backup-unrepaired-damage.md): Damage failed a backup, or kept it incomplete for good
 - [block-in-sync-ends-backup](bugs/backup/block-in-sync-ends-backup.md): The backup of a running holder ended with an uncertified block
+- [capture-of-a-released-reservation](bugs/backup/capture-of-a-released-reservation.md): After a restore, a resolver captured a reservation whose void or expiry was lost
 - [complete-backup-of-unknown-role](bugs/backup/complete-backup-of-unknown-role.md): A holder's backup with only headers was complete
 - [complete-backup-of-unmounted-volumes](bugs/backup/complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
 - [complete-backup-without-certificates](bugs/backup/complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete
 - [complete-backup-without-history](bugs/backup/complete-backup-without-history.md): A backup without any block was complete
 - [destroyed-keys-prevent-recovery](bugs/backup/destroyed-keys-prevent-recovery.md): Destroying retired keys made earlier backups unrestorable
 - [download-took-a-lagging-head](bugs/backup/download-took-a-lagging-head.md): A download took the head of a lagging store for the end of the chain
+- [hidden-head-shortened-download](bugs/backup/hidden-head-shortened-download.md): A lost head made `download` report a shorter chain as complete
+- [interrupted-first-head-failed-download](bugs/backup/interrupted-first-head-failed-download.md): An interrupted shipment of a generation's start made `download` fail
+- [linked-backup-truncated](bugs/backup/linked-backup-truncated.md): `backup --previous` truncated the earlier backup
+- [lost-block-stopped-shipping](bugs/backup/lost-block-stopped-shipping.md): A lost block stopped all shipping
 - [lost-capture-expires](bugs/backup/lost-capture-expires.md): A lost capture could not be repeated after a long restore
+- [lost-capture-needs-a-lost-unfreeze](bugs/backup/lost-capture-needs-a-lost-unfreeze.md): A lost capture that needed a lost unfreeze could not be repeated
 - [lost-freezes-were-void](bugs/backup/lost-freezes-were-void.md): Frozen wallets and revoked keys paid after a restore
 - [lost-governance-changes-replay](bugs/backup/lost-governance-changes-replay.md): A revoked issuer issued money after a restore
 - [lost-rotation-locks-wallet](bugs/backup/lost-rotation-locks-wallet.md): A restore that lost a key rotation locked the wallet for ever
 - [repaired-handover-reported-corrupt](bugs/backup/repaired-handover-reported-corrupt.md): A repaired hand-over made every later backup incomplete
+- [replaced-key-prevents-repeats](bugs/backup/replaced-key-prevents-repeats.md): A replaced key prevents the repeat of an import or of a key recovery
+- [replaced-key-takes-over-its-wallet](bugs/backup/replaced-key-takes-over-its-wallet.md): After a restore, a replaced key took over its wallet
 - [restore-drops-first-credit](bugs/backup/restore-drops-first-credit.md): A restore dropped stored final payments after a new wallet's first credit
 - [restore-of-unreadable-files](bugs/backup/restore-of-unreadable-files.md): `restore` reported an incomplete backup as complete
 - [restore-procedure-omitted-steps](bugs/backup/restore-procedure-omitted-steps.md): The restore procedure revived cancelled keys, and locked replicas out
@@ -334,6 +362,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [revoked-authority-acts-during-a-suspension](bugs/backup/revoked-authority-acts-during-a-suspension.md): A revoked role or key acted during a suspension, and the effect outlasted it
 - [second-restore-before-the-generation](bugs/backup/second-restore-before-the-generation.md): A second restore of the holders halts a chain whose generation was not final
 - [sharded-backup-lacked-replayed-blocks](bugs/backup/sharded-backup-lacked-replayed-blocks.md): A sharding producer's backup lacked the blocks above its snapshot
+- [snapshot-server-error](bugs/backup/snapshot-server-error.md): A snapshot with a lasting server error failed every download, and a failing upload was not reported
 - [truncated-headers-backup-complete](bugs/backup/truncated-headers-backup-complete.md): A backup with a truncated header file was complete
 
 ## bugs/commands
@@ -384,6 +413,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [redemption-with-scoped-issuer](bugs/commands/redemption-with-scoped-issuer.md): An issuer with a scoped token repeated a redemption
 - [refusal-confirmed-by-receipt](bugs/commands/refusal-confirmed-by-receipt.md): One refusal made a paid transfer `rejected`
 - [refusal-with-status-timeout](bugs/commands/refusal-with-status-timeout.md): A definite refusal had the status `timeout`
+- [rejected-after-a-retryable-refusal](bugs/commands/rejected-after-a-retryable-refusal.md): `transfer` still reported `rejected` for an applied payment
 - [rejected-after-token-ended](bugs/commands/rejected-after-token-ended.md): `transfer` reported `rejected` for an applied payment
 - [repeat-after-key-rotation](bugs/commands/repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
 - [retry-after-upgrade-refused](bugs/commands/retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
@@ -399,6 +429,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [stale-read-reports-lost-block](bugs/commands/stale-read-reports-lost-block.md): `--allow-stale` took lagging nodes for a lost block
 - [stream-livelock-under-quota](bugs/commands/stream-livelock-under-quota.md): A wallet webhook with a small query quota never delivered a backlog
 - [stream-on-slow-link](bugs/commands/stream-on-slow-link.md): On a slow link, a stream with a backlog never delivered
+- [suspension-counted-as-an-authority](bugs/commands/suspension-counted-as-an-authority.md): Clients took the suspension of payments for a compliance authority
 - [threads-time-out-in-turn](bugs/commands/threads-time-out-in-turn.md): During an outage, a wallet's threads timed out one after another
 - [unconfirmed-negative-answer](bugs/commands/unconfirmed-negative-answer.md): One producer's negative answer was accepted
 - [unprinted-statement-advances-proof](bugs/commands/unprinted-statement-advances-proof.md): A statement that failed to print had already replaced its proof
@@ -408,8 +439,13 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## bugs/consensus
 
+- [aggregator-drops-late-votes](bugs/consensus/aggregator-drops-late-votes.md): An aggregator dropped votes that the leader's sample still awaited
+- [bootstrap-attempt-too-short](bugs/consensus/bootstrap-attempt-too-short.md): A member never reached a bootstrap endpoint with a long round trip
+- [clients-kept-outdated-endpoints](bugs/consensus/clients-kept-outdated-endpoints.md): Clients stayed 10 s at each outdated bootstrap endpoint
 - [damaged-header-recovery-fork](bugs/consensus/damaged-header-recovery-fork.md): One damaged header on the surviving disk made a recovery fork
 - [degraded-producer-withholds-provers](bugs/consensus/degraded-producer-withholds-provers.md): A degraded producer passed its provers on to nobody
+- [disk-stall-replaces-every-leader](bugs/consensus/disk-stall-replaces-every-leader.md): A stall of saturated disks replaced one leader after another
+- [dropped-change-delays-reads](bugs/consensus/dropped-change-delays-reads.md): A dropped membership change delayed reads
 - [earlier-rules-version](bugs/consensus/earlier-rules-version.md): A faulty leader could order blocks under the rules of version 1
 - [endorsers-that-cannot-acknowledge](bugs/consensus/endorsers-that-cannot-acknowledge.md): Two stalled holder disks and three restarts halted the chain
 - [faulty-leader-reuses-attestations](bugs/consensus/faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?
@@ -418,15 +454,21 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [halted-survivor-recovery-fork](bugs/consensus/halted-survivor-recovery-fork.md): A survivor with a full disk counted as empty in a recovery
 - [holder-lock-on-corrupt-block](bugs/consensus/holder-lock-on-corrupt-block.md): Holders stayed locked on a corrupt block through every recovery
 - [holder-lock-on-lost-block](bugs/consensus/holder-lock-on-lost-block.md): Holders stayed locked on a lost block through every recovery
+- [honest-leader-reported-faulty](bugs/consensus/honest-leader-reported-faulty.md): `diagnose` called an honest leader's key stolen
 - [job-flood-prolongs-stalling-leader](bugs/consensus/job-flood-prolongs-stalling-leader.md): A flood of jobs kept a leader that omits leases for over a minute
+- [kept-blocks-without-their-start](bugs/consensus/kept-blocks-without-their-start.md): A second restore between the kept blocks and their start retired no wallet
 - [late-handover-shortens-survey](bugs/consensus/late-handover-shortens-survey.md): A late hand-over left the survey of its epoch no time
 - [late-recovery-restarts-all-holders](bugs/consensus/late-recovery-restarts-all-holders.md): A late or repeated recovery restarts every holder
 - [late-recovery-voids-receipts](bugs/consensus/late-recovery-voids-receipts.md): A late recovery, or a rehearsal's, started a generation on a healthy chain
 - [late-validator-halt](bugs/consensus/late-validator-halt.md): A validator that starts late cannot restore a quorum (open)
+- [leader-ordered-a-rehearsals-start](bugs/consensus/leader-ordered-a-rehearsals-start.md): A leader started a rehearsal's generation on the live chain
+- [leader-without-link-to-prover-owner](bugs/consensus/leader-without-link-to-prover-owner.md): A leader without a link to a prover, or to the only producer with one, halted the chain
 - [leader-without-provers](bugs/consensus/leader-without-provers.md): A leader without a link to any prover halted the chain
 - [long-stalls](bugs/consensus/long-stalls.md): Stalls of a minute from raised timeouts
+- [longer-fork-aborts-nodes](bugs/consensus/longer-fork-aborts-nodes.md): The certificate of a longer fork aborted every node that it reached
 - [lying-validator-locks-order-tip](bugs/consensus/lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized
 - [missed-recovery-keeps-submissions](bugs/consensus/missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
+- [missed-survey-halts-the-chain](bugs/consensus/missed-survey-halts-the-chain.md): A validator that missed the survey and has a conflicting lock halts the chain
 - [new-voting-record-fork](bugs/consensus/new-voting-record-fork.md): A newly created voting record forked the chain
 - [old-rules-after-failed-views](bugs/consensus/old-rules-after-failed-views.md): A lying leader could choose the rules of 0.1.0 after failed views
 - [outage-prolonged-restart](bugs/consensus/outage-prolonged-restart.md): An outage prolonged the next restart by a minute
@@ -446,19 +488,24 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [restart-without-usable-snapshots](bugs/consensus/restart-without-usable-snapshots.md): A restart of all nodes halted the chain if the pruned producers had no usable snapshot
 - [restarted-peer-pools-stale-batches](bugs/consensus/restarted-peer-pools-stale-batches.md): One restarted holder accepts the submissions of a producer that missed a restore
 - [restore-across-handover-fork](bugs/consensus/restore-across-handover-fork.md): A whole-cluster restore forked although a later member had every block
+- [restored-holders-stored-lost-headers](bugs/consensus/restored-holders-stored-lost-headers.md): Restored holders stored a surviving validator's headers of lost blocks
 - [retired-keys-forge-recoveries](bugs/consensus/retired-keys-forge-recoveries.md): Open: a holder with retired governance keys can restart other holders repeatedly
 - [rollback-across-handover-fork](bugs/consensus/rollback-across-handover-fork.md): A rollback across a hand-over forked the chain
 - [rolled-back-disk-images](bugs/consensus/rolled-back-disk-images.md): A rolled-back site forked the chain
 - [running-validator-offers-no-lock-proof](bugs/consensus/running-validator-offers-no-lock-proof.md): A validator that kept running did not offer its lock proof
+- [second-fallback-search-is-slow](bugs/consensus/second-fallback-search-is-slow.md): A validator's second search for a fallback tried three relays before a producer
 - [silent-endpoints-recovery-fork](bugs/consensus/silent-endpoints-recovery-fork.md): Silent endpoints kept a relay from stopping a recovery
+- [single-endpoint-stopped-at-an-activation](bugs/consensus/single-endpoint-stopped-at-an-activation.md): A validator with one endpoint never passed an activation
 - [slow-link-fallback](bugs/consensus/slow-link-fallback.md): A validator with a long round trip never fell back
 - [start-of-a-copy-with-equal-blocks](bugs/consensus/start-of-a-copy-with-equal-blocks.md): Halted holders adopted the start of another cluster's recovery
 - [surviving-prover-recovery-fork](bugs/consensus/surviving-prover-recovery-fork.md): A recovery ignored a running prover's later epoch
 - [surviving-relays-recovery-fork](bugs/consensus/surviving-relays-recovery-fork.md): Relays of a later epoch delivered their hand-overs too late for a recovery
+- [surviving-validators-prevented-replica-import](bugs/consensus/surviving-validators-prevented-replica-import.md): Restored holders did not import a replica's blocks if the validators had survived
 - [unreadable-voting-files](bugs/consensus/unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unreleased-final-blocks](bugs/consensus/unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet
 - [unsigned-draft-counts-as-survey](bugs/consensus/unsigned-draft-counts-as-survey.md): After an unsigned recovery draft, a producer that misses a restore keeps its submissions
 - [upgrade-with-unproven-lock](bugs/consensus/upgrade-with-unproven-lock.md): Open: an upgrade from 0.2.0 halts on a locked removal, or a locked block with few copies
+- [validator-follows-one-upstream](bugs/consensus/validator-follows-one-upstream.md): A validator took a hand-over from one upstream
 - [validator-header-gap](bugs/consensus/validator-header-gap.md): A validator that keeps all headers had a permanent gap
 - [validator-on-lost-chain](bugs/consensus/validator-on-lost-chain.md): An empty validator aborts on a lost chain
 - [validator-shows-unreleased-block](bugs/consensus/validator-shows-unreleased-block.md): Validators showed a block with one or two copies as final
@@ -484,9 +531,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [forged-import-records](bugs/ledger/forged-import-records.md): A stolen hot key forged the records of an import
 - [hot-key-fills-nonce-tree](bugs/ledger/hot-key-fills-nonce-tree.md): A stolen hot key blocked its own revocation
+- [hot-key-releases-reservations](bugs/ledger/hot-key-releases-reservations.md): A hot key voided the reservations of its signers
 - [recovery-completes-after-a-clock-correction](bugs/ledger/recovery-completes-after-a-clock-correction.md): A key recovery completed unseen after a correction of the clocks
 - [recovery-delay-elapses-unseen](bugs/ledger/recovery-delay-elapses-unseen.md): A key recovery's delay elapsed while its owner could not cancel
 - [recovery-due-time-precedes-the-request](bugs/ledger/recovery-due-time-precedes-the-request.md): A key recovery's due time preceded its request
+- [restarted-replica-reported-no-pauses](bugs/ledger/restarted-replica-reported-no-pauses.md): A restarted replica reported `recovery_time_offset_ms` 0
 
 ## bugs/load
 
@@ -497,15 +546,23 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [constant-delay-taken-for-queue](bugs/load/constant-delay-taken-for-queue.md): A constant delay was taken for a queue
 - [expiries-bypass-backpressure](bugs/load/expiries-bypass-backpressure.md): Simultaneous expiries delayed all other payments
 - [failover-misses-targets](bugs/load/failover-misses-targets.md): Two faulty leaders, or a withholding domain, miss the failover targets
+- [full-lane-refused-light-senders](bugs/load/full-lane-refused-light-senders.md): A nearly full lane refused the light senders of a busy client
+- [lagging-followers-blame-the-leader](bugs/load/lagging-followers-blame-the-leader.md): Followers blamed the leader for their own lag
 - [leader-blamed-for-common-lag](bugs/load/leader-blamed-for-common-lag.md): Followers replaced a leader for long commits, or for their own lag
 - [member-exceeds-budgets](bugs/load/member-exceeds-budgets.md): One producer exceeds the limits on forks and nonces
 - [member-occupies-protocol-thread](bugs/load/member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [overload-collapse](bugs/load/overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [oversized-witness](bugs/load/oversized-witness.md): A witness above the message limit halted the chain
+- [reference-samples-probe-suspected-producers](bugs/load/reference-samples-probe-suspected-producers.md): Latency samples went to producers that withhold data
+- [replay-raises-the-admitted-rate](bugs/load/replay-raises-the-admitted-rate.md): Restarts during an overload lengthened the tail
 - [salt-tail-memory](bugs/load/salt-tail-memory.md): The tail took more memory than its limit assumed
 - [slow-commit-refused-light-senders](bugs/load/slow-commit-refused-light-senders.md): Saturated commit threads made producers refuse light senders
 - [slow-replay](bugs/load/slow-replay.md): A restarted producer barely caught up under load with random keys
+- [slow-syncs-taken-for-a-queue](bugs/load/slow-syncs-taken-for-a-queue.md): Admission took slow syncs for a queue
 - [stalled-relays-miss-their-bound](bugs/load/stalled-relays-miss-their-bound.md): Stalled relays in every group could delay a transfer for over 5 s
+- [tail-of-keys-exceeds-memory-limit](bugs/load/tail-of-keys-exceeds-memory-limit.md): A tail of random keys took several times its memory limit
+- [throttled-leader-limits-all-lanes](bugs/load/throttled-leader-limits-all-lanes.md): A leader with a slow commit thread limited the whole cluster
+- [withheld-expiries](bugs/load/withheld-expiries.md): A leader could keep expired reservations open
 - [witnesses-wait-for-the-commit-thread](bugs/load/witnesses-wait-for-the-commit-thread.md): Witnesses wait for the commit thread
 
 ## bugs/membership
@@ -513,6 +570,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [activation-with-outdated-check](bugs/membership/activation-with-outdated-check.md): An activation passed every check, and then all holders exited
 - [added-holders-lost-release-quorum](bugs/membership/added-holders-lost-release-quorum.md): Adding dead holders stopped all receipts for good
 - [added-node-lacks-release](bugs/membership/added-node-lacks-release.md): `cluster add` admitted a node without the active release
+- [added-node-lacks-the-running-release](bugs/membership/added-node-lacks-the-running-release.md): `cluster add` admitted a node that could not link
 - [archive-removed-before-first-pruning](bugs/membership/archive-removed-before-first-pruning.md): An archive could leave while the producers pruned for the first time
 - [backfill-snapshot-removed](bugs/membership/backfill-snapshot-removed.md): A new snapshot made reproducible receipts unavailable
 - [dead-holder-not-replaceable](bugs/membership/dead-holder-not-replaceable.md): A dead holder of the default four could not be replaced
@@ -586,6 +644,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [replaced-producers-unreachable](bugs/operations/replaced-producers-unreachable.md): No command found a local cluster whose producers had all been replaced
 - [restart-hides-stall](bugs/operations/restart-hides-stall.md): A restart hid a stall without a release quorum
 - [restart-reported-validators-missing](bugs/operations/restart-reported-validators-missing.md): Running validators were reported missing after the holders restarted
+- [retry-counter-counts-weights](bugs/operations/retry-counter-counts-weights.md): `forwarding_retries_total` counted weights
 - [review-missed-halting-changes](bugs/operations/review-missed-halting-changes.md): The review did not warn of four changes that halt the chain
 - [rolling-upgrade-procedure](bugs/operations/rolling-upgrade-procedure.md): The documented upgrade from 0.2.0 failed
 - [settings-that-stop-payments](bugs/operations/settings-that-stop-payments.md): Accepted settings stopped all payments
@@ -605,6 +664,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [amendment-ignored-later-batches-of-predecessor](bugs/payouts/amendment-ignored-later-batches-of-predecessor.md): An amendment paid an invoice that its predecessor had paid since
 - [balance-files-misread](bugs/payouts/balance-files-misread.md): Balance and genesis account files were misread
+- [bench-replaced-results](bugs/payouts/bench-replaced-results.md): The outputs of `bench` replaced a payout's results
 - [camt-ids-and-self-payments](bugs/payouts/camt-ids-and-self-payments.md): camt.053 repeated a statement id, and omitted payments to oneself
 - [cell-format-showed-another-value](bugs/payouts/cell-format-showed-another-value.md): A cell's format showed another text, scale or currency than was paid
 - [country-before-currency-name](bugs/payouts/country-before-currency-name.md): "SA Rand" was paid in dollars, and "whole dollars" was refused
@@ -625,6 +685,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [numbered-copy-changed-cells](bugs/payouts/numbered-copy-changed-cells.md): `add-ids` turned text into formulas, and refused cells into payable text
 - [numbered-copy-had-rounded-amount](bugs/payouts/numbered-copy-had-rounded-amount.md): `add-ids` copied an amount that the spreadsheet had rounded
 - [numbered-ids-refused-as-dates](bugs/payouts/numbered-ids-refused-as-dates.md): `add-ids` wrote ids that a payout refused
+- [numeric-currency-after-a-neutral-word](bugs/payouts/numeric-currency-after-a-neutral-word.md): A numeric currency code passed after a neutral word or a line break
+- [numeric-footer-formula-refused](bugs/payouts/numeric-footer-formula-refused.md): A library's workbook with the total `=C3+C4` was refused
+- [numeric-unit-ignored](bugs/payouts/numeric-unit-ignored.md): A numeric currency code or scale was ignored
 - [ordinary-files-refused](bugs/payouts/ordinary-files-refused.md): Ordinary spreadsheet files were refused
 - [other-output-replaced-results](bugs/payouts/other-output-replaced-results.md): Another command replaced the results of a payout
 - [paused-run-replaced-results](bugs/payouts/paused-run-replaced-results.md): A paused run replaced later results, and its pain.002 rejected a paid transfer
@@ -735,8 +798,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [qualified-currency-paid](bugs/payouts/qualified-currency-paid.md): "NZ dollar" was paid as US dollars, and "Wei Dong" was refused
 - [revision-markers-of-several-tokens](bugs/payouts/revision-markers-of-several-tokens.md): A corrected file with `rev 2` in its references was paid again
 - [rows-identified-by-line](bugs/payouts/rows-identified-by-line.md): One edited transfer of a pain.001 on one line made all count as edited
+- [serial-date-paid-again](bugs/payouts/serial-date-paid-again.md): A row whose date became a serial number was paid again
 - [split-amounts-and-totals-rows](bugs/payouts/split-amounts-and-totals-rows.md): Split amounts and totals rows were paid
+- [subtotal-with-plain-recipient-paid](bugs/payouts/subtotal-with-plain-recipient-paid.md): Subtotals were accepted if the control values included them
 - [title-unit-ignored](bugs/payouts/title-unit-ignored.md): A title that stated another currency or unit was ignored
+- [totals-row-with-recipient-paid](bugs/payouts/totals-row-with-recipient-paid.md): A totals row with an id and a recipient was paid
 - [totals-row-without-a-known-label](bugs/payouts/totals-row-without-a-known-label.md): A totals row was paid although its amount was the sum of its group
 - [transfer-writes-payout-log](bugs/payouts/transfer-writes-payout-log.md): `transfer` could write an entry of the payout log
 - [twelve-hour-date-changed-id](bugs/payouts/twelve-hour-date-changed-id.md): Two more forms of a rewritten date changed the id
@@ -745,6 +811,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [unit-hidden-in-title-cell](bugs/payouts/unit-hidden-in-title-cell.md): A title's formula or number format hid its unit
 - [unit-in-format-of-uncomputed-total](bugs/payouts/unit-in-format-of-uncomputed-total.md): A total's number format hid its unit if the formula was uncomputed
 - [unit-in-numbers-and-column-names](bugs/payouts/unit-in-numbers-and-column-names.md): Numeric scales and programmers' column names passed the check of units
+- [unknown-unit-in-title-paid](bugs/payouts/unknown-unit-in-title-paid.md): A unit that no list had, or that a cell did not store, was ignored
 - [valid-tables-refused-or-slow](bugs/payouts/valid-tables-refused-or-slow.md): A reference with bars broke its results, an empty column name was refused, and a small workbook took 12 s
 
 ## bugs/proving
@@ -753,8 +820,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## bugs/sdk
 
+- [account-read-needed-an-old-header](bugs/sdk/account-read-needed-an-old-header.md): The SDK could not read an account with an old recovery request
 - [balance-after-restore-is-older](bugs/sdk/balance-after-restore-is-older.md): After a lossy restore, `prove_balance()` returned an older balance
 - [clients-take-current-blocks-for-lost](bugs/sdk/clients-take-current-blocks-for-lost.md): Clients took current blocks for lost ones
+- [pruned-header-hid-a-restore](bugs/sdk/pruned-header-hid-a-restore.md): A producer that had pruned the client's header was used without a check
+- [recovery-due-time-lacked-pauses](bugs/sdk/recovery-due-time-lacked-pauses.md): The SDK's due time of a key recovery preceded its request
 - [sdk-account-stream-blocked](bugs/sdk/sdk-account-stream-blocked.md): An exchange ended an account's verified stream
 - [sdk-added-reference-repeats-key](bugs/sdk/sdk-added-reference-repeats-key.md): A key paid again with an added reference after its store was replaced
 - [sdk-anchor-raised-unchecked](bugs/sdk/sdk-anchor-raised-unchecked.md): An SDK store forgot a restore of the cluster
@@ -881,6 +951,8 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [backfilled-index-not-flushed](bugs/storage/backfilled-index-not-flushed.md): A restart of all holders loses backfilled outcomes above a lost block
 - [backup-omitted-token-revocations](bugs/storage/backup-omitted-token-revocations.md): A token that was revoked before a backup worked after the restore
 - [backup-waited-for-dropped-blocks](bugs/storage/backup-waited-for-dropped-blocks.md): `backup` waited for blocks that a recovery had dropped
+- [bad-sectors-in-headers-stop-every-start](bugs/storage/bad-sectors-in-headers-stop-every-start.md): Bad sectors in header files still stopped a node
+- [block-damaged-in-memory](bugs/storage/block-damaged-in-memory.md): A block that was damaged in memory was stored as intact
 - [certificate-repair-tore-header](bugs/storage/certificate-repair-tore-header.md): A power loss during the repair of a certificate destroyed an intact header
 - [checked-segments-never-written](bugs/storage/checked-segments-never-written.md): Every start compared the whole history, and one bad page of headers stopped a holder
 - [copy-ended-between-lock-and-start](bugs/storage/copy-ended-between-lock-and-start.md): A copy that ended between a recovery's lock and its start paid the wrong owner
@@ -937,14 +1009,17 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [replaced-segment-files](bugs/storage/replaced-segment-files.md): A holder attested into a replaced block file
 - [replay-needs-certificates](bugs/storage/replay-needs-certificates.md): Lost certificates halted or delayed a replay
 - [replica-disconnected-after-lost-header](bugs/storage/replica-disconnected-after-lost-header.md): Holders disconnected a replica that had lost a header
+- [replica-keeps-lost-handovers](bugs/storage/replica-keeps-lost-handovers.md): A replica kept a lost change of the holders once both chains had ended that epoch
 - [replica-stopped-inside-lost-headers](bugs/storage/replica-stopped-inside-lost-headers.md): A replica that stopped inside a range of lost headers never catches up
 - [replica-stops-at-lost-header](bugs/storage/replica-stops-at-lost-header.md): No new replica passed a header that no node has
 - [sharding-stalled-by-honest-failures](bugs/storage/sharding-stalled-by-honest-failures.md): Honest holders kept a sharded holder from deleting its surplus blocks
 - [sharding-with-offloaded-blocks](bugs/storage/sharding-with-offloaded-blocks.md): A sharding cluster that was restored with `--skip-old-blocks` served no old receipt
 - [signer-constant-time](bugs/storage/signer-constant-time.md): The bulk signer had no constant-time check
+- [silent-wait-for-snapshot](bugs/storage/silent-wait-for-snapshot.md): A holder that waited for its snapshot did not say so
 - [skipped-snapshots-stop-payments](bugs/storage/skipped-snapshots-stop-payments.md): Skipped snapshots stopped payments with ids, while `diagnose` said `healthy`
 - [slow-download-abandoned](bugs/storage/slow-download-abandoned.md): A snapshot download that progressed was abandoned
 - [slow-link-never-caught-up](bugs/storage/slow-link-never-caught-up.md): A producer on a slow link never caught up
+- [slow-snapshots-unbounded-ids](bugs/storage/slow-snapshots-unbounded-ids.md): Nothing bounded the ids behind a slow snapshot
 - [snapshot-deleted-after-read-error](bugs/storage/snapshot-deleted-after-read-error.md): An intact snapshot was deleted after a failed read
 - [snapshot-height-after-restart](bugs/storage/snapshot-height-after-restart.md): `snapshot_height` was 0 after a restart
 - [snapshot-large-account](bugs/storage/snapshot-large-account.md): One wallet with scattered nonces broke snapshot sync
@@ -972,8 +1047,10 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## bugs/testing
 
+- [admission-test-had-one-producer](bugs/testing/admission-test-had-one-producer.md): The test of a waiting node's admission had one producer
 - [backup-test-signal-race](bugs/testing/backup-test-signal-race.md): A backup test raced with the backup
 - [benchmark-ok-with-missed-targets](bugs/testing/benchmark-ok-with-missed-targets.md): The failure benchmark said `ok` when it missed a target
+- [checker-excused-refusals-before-a-generation](bugs/testing/checker-excused-refusals-before-a-generation.md): The history checker mishandled lost governance changes of format 1
 - [compaction-test-counts-obsolete-files](bugs/testing/compaction-test-counts-obsolete-files.md): A fault test of the index could wait for ever
 - [deep-search-without-order-tips](bugs/testing/deep-search-without-order-tips.md): A deep model search failed, because it checked progress without order tips
 - [first-fetch-hangs-test](bugs/testing/first-fetch-hangs-test.md): A test of the explorer hung during a restart
@@ -982,6 +1059,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [private-forks-quadratic-scan](bugs/testing/private-forks-quadratic-scan.md): The search for the available height was quadratic in a tail without custody
 - [simulator-exemptions-removed](bugs/testing/simulator-exemptions-removed.md): Exemptions in the simulator hid bugs
 - [sort-key-reads-the-clock](bugs/testing/sort-key-reads-the-clock.md): A sort key that read the clock crashed the leader
+- [standby-test-races-the-reports](bugs/testing/standby-test-races-the-reports.md): The test of a standby with an invalid registry failed on a busy machine
 - [stopped-test-cluster-loses-ports](bugs/testing/stopped-test-cluster-loses-ports.md): A test's stopped cluster could lose its ports
 - [twin-inherits-skipped-headers](bugs/testing/twin-inherits-skipped-headers.md): The simulator's checker blamed a twin for headers that its original had skipped
 - [upgrade-check-failed-once](bugs/testing/upgrade-check-failed-once.md): The upgrade check from 0.1.0 failed once
