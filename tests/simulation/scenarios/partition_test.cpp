@@ -1,4 +1,5 @@
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -57,6 +58,26 @@ TEST_F(LeaderWithoutProversTest, LeaderWithoutALinkToThatProducerIsReplaced) {
   ClusterMember& producer = get_successor(2);
   cluster.get_network().partition({&cluster.get_leader().host}, {&producer.host});
   expect_progress_with_prover_links_of(producer);
+  cluster.finish();
+}
+
+TEST_F(LeaderWithoutProversTest, ChainAdvancesIfThatProducerReachesNoCustodyQuorum) {
+  ClusterMember& producer = get_successor(2);
+  HostList provers;
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) provers.push_back(&member.host);
+  }
+  const HostList unlinked_producers{&cluster.get_leader().host, &get_successor(1).host};
+  cluster.get_network().partition({&get_successor(3).host}, provers);
+  cluster.get_network().partition(unlinked_producers, provers);
+  cluster.get_network().partition(unlinked_producers, {&producer.host});
+  cluster.run_for(2s);
+  const uint64_t height = producer.get_number("last_header_height");
+  cluster.run_for(30s);
+  expect_known_failure("a leader needs its own links to a prover and to a custody quorum",
+                       [&] { EXPECT_GT(producer.get_number("last_header_height"), height); });
+  cluster.get_network().heal();
+  wait_for_progress(60s);
   cluster.finish();
 }
 
