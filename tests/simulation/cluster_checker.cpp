@@ -315,16 +315,21 @@ void ClusterChecker::check_final_header(NodeId reporter, const BlockHeader& head
                     "the final header at height {} names a membership that governance has not signed", header.height);
   const BlockKey key{header.height, header.ordering_id};
   check_copy_count(key, "finality");
+  const OrderedBlockPtr ordered = find_stored_block(key);
+  PROOFLEDGER_CHECK(ordered != nullptr, "no disk has the final block at height {}", header.height);
+  ledger_.replay_block(header, ordered->block);
+  finality_.add_final_block(ordered->block->descriptor, ledger_.get_model().get_account_count());
+  finality_times_.push_back(simulator_.get_time());
+}
+
+OrderedBlockPtr ClusterChecker::find_stored_block(const BlockKey& key) {
   for (ClusterMember& member : members_) {
     if (member.get_id().role != NodeRole::producer) continue;
-    if (const OrderedBlockPtr ordered = member.read_durable_block(key)) {
-      ledger_.replay_block(header, ordered->block);
-      finality_.add_final_block(ordered->block->descriptor, ledger_.get_model().get_account_count());
-      finality_times_.push_back(simulator_.get_time());
-      return;
-    }
+    if (OrderedBlockPtr ordered = member.read_durable_block(key)) return ordered;
   }
-  throw CheckFailure(fmt::format("no disk has the final block at height {}", header.height));
+  const auto found = std::ranges::find(detached_blocks_, key,
+                                       [](const OrderedBlockPtr& ordered) { return ordered->block->get_key(); });
+  return found == detached_blocks_.end() ? nullptr : *found;
 }
 
 void ClusterChecker::check_copy_count(const BlockKey& key, std::string_view event) {

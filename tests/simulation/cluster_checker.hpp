@@ -25,6 +25,8 @@ class ClusterChecker {
   void check_members();
 
   const LedgerChecker& get_ledger() const { return ledger_; }
+  /// Sets the blocks of disks that are detached and will return. Votes in flight can still finalize them.
+  void set_detached_blocks(std::vector<OrderedBlockPtr> blocks) { detached_blocks_ = std::move(blocks); }
   const ShardChecker& get_shards() const { return shards_; }
   const VoteChecker& get_votes(Epoch epoch = 0) const { return votes_.at(epoch); }
   /// Starts checking the epochs that the plan has added.
@@ -63,6 +65,7 @@ class ClusterChecker {
   void check_headers(const ClusterMember& member, const HeaderStore& store);
   /// Checks that archives hold the blocks that a producer has pruned.
   void check_pruned_blocks(const ClusterMember& member, Height pruned_height);
+  OrderedBlockPtr find_stored_block(const BlockKey& key);
   void check_final_header(NodeId reporter, const BlockHeader& header);
   /// `event` names the reason why the block must be durable.
   void check_copy_count(const BlockKey& key, std::string_view event);
@@ -84,6 +87,7 @@ class ClusterChecker {
   /// When each height, from 1, was first seen as final.
   std::vector<TimePoint> finality_times_;
   std::set<BlockKey> durable_blocks_;
+  std::vector<OrderedBlockPtr> detached_blocks_;
   std::set<Height> receipt_heights_;
   Height checked_pruned_height_ = 0;
   size_t checked_rejection_count_ = 0;

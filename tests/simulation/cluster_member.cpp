@@ -134,6 +134,15 @@ OrderedBlockPtr ClusterMember::read_durable_block(const BlockKey& key) {
   return has_durable_block(key) ? durable_blocks_->read_block(key).value_or(nullptr) : nullptr;
 }
 
+std::vector<OrderedBlockPtr> ClusterMember::read_durable_blocks(Height first_height) {
+  scan_durable_blocks();
+  std::vector<OrderedBlockPtr> blocks;
+  for (const BlockKey& key : durable_blocks_->list_blocks(first_height)) {
+    if (OrderedBlockPtr block = read_durable_block(key)) blocks.push_back(std::move(block));
+  }
+  return blocks;
+}
+
 bool ClusterMember::has_durable_block(const BlockKey& key) {
   if (durable_blocks_ && durable_blocks_->has_block(key)) return true;
   scan_durable_blocks();

@@ -77,6 +77,7 @@ class ClusterMember {
 
   /// Returns a block that would survive a power loss now, or null.
   OrderedBlockPtr read_durable_block(const BlockKey& key);
+  std::vector<OrderedBlockPtr> read_durable_blocks(Height first_height);
   bool has_durable_block(const BlockKey& key);
   /// Makes both functions above forget the blocks that the node has deleted.
   void scan_durable_blocks();

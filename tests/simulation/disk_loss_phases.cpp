@@ -170,11 +170,18 @@ void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random) {
     validator->start_if_stopped();
   }
   const BackupMap newest_holder_disks = back_up_disks(holders);
+  std::vector<OrderedBlockPtr> detached_blocks;
+  for (const NodeId id : old_holder_disks | std::views::keys) {
+    const Height first_height = cluster.get_checker().get_ledger().get_height() + 1;
+    std::ranges::move(cluster.get_member(id).read_durable_blocks(first_height), std::back_inserter(detached_blocks));
+  }
+  cluster.set_detached_blocks(std::move(detached_blocks));
   for (const auto& [id, disk] : old_holder_disks) cluster.get_member(id).restore_disk(disk);
   start_members(holders);
   cluster.run_for(random.draw_duration({1s, 8s}));
 
   for (const auto& [id, disk] : old_holder_disks) cluster.get_member(id).restore_disk(newest_holder_disks.at(id));
+  cluster.set_detached_blocks({});
   start_members(holders);
   start_members(validators);
   RecoveryOperator(cluster).recover_if_halted();

@@ -90,6 +90,7 @@ class SimulatedCluster {
   const NodeSettings& get_settings() const { return deployment_.settings; }
   Workload& get_workload() { return workload_; }
   const ClusterChecker& get_checker() const { return checker_; }
+  void set_detached_blocks(std::vector<OrderedBlockPtr> blocks) { checker_.set_detached_blocks(std::move(blocks)); }
 
  private:
   ClusterMember& get_member(NodeId id, Epoch epoch);
