@@ -106,6 +106,20 @@ class GenerationScenarioTest : public LoadedClusterTest {
 
   uint32_t count_final_accounts() const { return cluster.get_checker().get_ledger().get_model().get_account_count(); }
 
+  /// Restores the cluster from backups whose last final block opens an account. Returns its id.
+  AccountId restore_after_final_opening() {
+    const AccountId account_id = count_final_accounts();
+    cluster.get_workload().submit_opening(0);
+    cluster.run_for(300ms);
+    for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    cluster.wait_until("the opening is final", [&] { return count_final_accounts() > account_id; });
+    crash_provers();
+    add_final_headers(cluster.get_finalized_height());
+    restore_cluster();
+    return account_id;
+  }
+
   /// Finalizes the opening of an account, and orders an uncertified block that pays it. Returns the payment.
   const Submission& store_payment_to_new_account() {
     const AccountId account_id = count_final_accounts();
@@ -264,17 +278,29 @@ TEST_F(GenerationScenarioTest, KeptAccountIsRetiredAlthoughASecondRestoreLosesTh
 }
 
 TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredWithoutAnEarlierRecovery) {
-  const AccountId account_id = count_final_accounts();
-  cluster.get_workload().submit_opening(0);
-  cluster.run_for(300ms);
-  for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
-  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
-  cluster.wait_until("the opening is final", [&] { return count_final_accounts() > account_id; });
-  crash_provers();
-  add_final_headers(cluster.get_finalized_height());
-  restore_cluster();
+  const AccountId account_id = restore_after_final_opening();
   ASSERT_TRUE(governance.apply_draft(create_draft()));
   EXPECT_EQ(wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1)), Outcome::applied);
+}
+
+TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredAfterAFutureViewFloor) {
+  restore_cluster();
+  const uint64_t time_ms = get_holder(0).host.get_runtime().scheduler.get_wall_time_ms();
+  DraftRequest request{.accepted_warnings = {"witnesses_missing", "view_floor_unexpected"},
+                       .view_floor = derive_view_floor(time_ms + 600'000)};
+  const RecoveryDraft first = governance.create_draft(request);
+  ASSERT_TRUE(governance.apply_draft(first));
+  expect_generation(first);
+  crash_provers();
+  cluster.run_for(1s);
+  for (uint32_t index = 0; index < holder_count; ++index) backups[index] = get_holder(index).back_up_disk();
+
+  const AccountId account_id = restore_after_final_opening();
+  request.view_floor = derive_view_floor(time_ms + 700'000);
+  ASSERT_TRUE(governance.apply_draft(governance.create_draft(request)));
+  const Outcome outcome = wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1));
+  expect_known_failure("after a view floor in the future, a restore retires the accounts of the last final block",
+                       [&] { EXPECT_EQ(outcome, Outcome::applied); });
 }
 
 TEST_F(GenerationScenarioTest, ValidatorThatMissedTheSurveyWithAConflictingLockNeedsASecondRecovery) {
