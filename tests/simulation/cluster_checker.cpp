@@ -109,6 +109,8 @@ void ClusterChecker::check_message(const SentMessage& message) {
     check_new_headers(message.sender);
     check_receipt_copies(message);
   }
+  // A replica can answer from a holder's header before the next periodic check.
+  if (sender.role == NodeRole::producer && message.channel == Channel::replication) check_new_headers(message.sender);
   if (sender.role != NodeRole::validator && receiver.role != NodeRole::validator) return;
   PROOFLEDGER_CHECK(message.channel == Channel::consensus, "a validator's link carries a message {}", format_message());
   const ClusterMember* honest_sender = is_honest(message.sender) ? find_member(message.sender) : nullptr;

@@ -28,6 +28,31 @@ TEST(ReplicaLoadTest, ClientsThatKnowOnlyReplicasGetEveryReceiptAndCurrentAnswer
   EXPECT_EQ(cluster.get_leader().get_number("replica_count"), 2);
 }
 
+class NearbyReplicaTest : public ReplicaTest {
+ protected:
+  NearbyReplicaTest() : ReplicaTest(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options{.links = {.latency = {100us, 100us}}};
+    options.settings.producer.idle_block_interval = 103ms;
+    return options;
+  }
+};
+
+TEST_F(NearbyReplicaTest, CheckerKnowsTheHeightOfEveryAnswer) {
+  // Without load, no receipt makes the checker read headers between its periodic checks.
+  cluster.finish();
+  for (SimulatedHost* host : cluster.get_simulator().get_hosts()) host->settings.sync_duration = {100us, 100us};
+  const Height end_height = cluster.get_finalized_height() + 20;
+  for (Height height = 0; height < end_height;) {
+    client.answers.clear();
+    client.send_request(QueryRequest{0, LookupQuery{{0, Nonce{1} << 30}}});
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return !client.answers.empty(); }, 1s));
+    height = std::get<LookupAnswer>(client.answers.front()).finalized_height;
+    ASSERT_LE(height, cluster.get_finalized_height());
+  }
+}
+
 TEST_F(ReplicaTest, ConcurrentReadsShareAConfirmation) {
   size_t probe_count = 0;
   faults.accept_request = [&](uint32_t holder_index, Channel channel, ByteSpan message) {
