@@ -129,7 +129,8 @@ Transaction sign_with_approvals(const Hash& chain_id, const Transaction& draft, 
   Transaction transaction = sign_test_format_2(chain_id, draft);
   for (AccountId index = 0; index < approval_count; ++index) {
     const SigningKey key = make_test_wallet_key(account_count + (index % signer_count_max));
-    add_approval(transaction, make_approval(transaction, chain_id, index / signer_count_max, key));
+    add_approval(transaction,
+                 make_approval(transaction, chain_id, static_cast<AccountId>(index / signer_count_max), key));
   }
   return sign_test_format_2(chain_id, transaction);
 }
