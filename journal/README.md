@@ -81,7 +81,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 ## decisions/ledger
 
-- [approvals-during-a-suspension](decisions/ledger/approvals-during-a-suspension.md): During a suspension, governance approves what moves funds or control
+- [approvals-during-a-suspension](decisions/ledger/approvals-during-a-suspension.md): Test and review of the approvals during a suspension
 - [batch-verification](decisions/ledger/batch-verification.md): Batch verification under the cofactorless rule
 - [commit-thread](decisions/ledger/commit-thread.md): The commit thread's critical path
 - [curve-backends](decisions/ledger/curve-backends.md): One Ed25519 implementation for three instruction sets
@@ -243,6 +243,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [final-changed-tests-review](reviews/final-changed-tests-review.md): A review of the tests that changed after `b314fc2`
 - [final-recorded-histories](reviews/final-recorded-histories.md): Recorded histories after the last protocol change
 - [finality-bounds](reviews/finality-bounds.md): Rules version 4: new wallets, key recovery and reservations
+- [fixes-of-testers](reviews/fixes-of-testers.md): A test of the testers' own fixes
 - [generations-and-release-0-4](reviews/generations-and-release-0-4.md): Review of suspended payments, signed generations and the upgrade to 0.4
 - [idempotency-keys-review](reviews/idempotency-keys-review.md): Review of the tests and limits that changed with idempotency keys
 - [import-and-draft-limits](reviews/import-and-draft-limits.md): Review of the limits on imports and old drafts
@@ -267,6 +268,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [restores-and-mixed-releases](reviews/restores-and-mixed-releases.md): Restores, late recoveries and mixed releases
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
+- [stored-blocks-kept-wallets-and-activations](reviews/stored-blocks-kept-wallets-and-activations.md): Stored blocks in backups, kept wallets, and activations from one peer
 - [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
 - [tests-loosened-before-0.3](reviews/tests-loosened-before-0.3.md): Eight changes that loosened tests before version 0.3
 - [threads-replay-and-id-pages](reviews/threads-replay-and-id-pages.md): Threads, grouped replay and pages of ids
@@ -450,6 +452,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [endorsers-that-cannot-acknowledge](bugs/consensus/endorsers-that-cannot-acknowledge.md): Two stalled holder disks and three restarts halted the chain
 - [faulty-leader-reuses-attestations](bugs/consensus/faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?
 - [fork-limit-reset-by-views](bugs/consensus/fork-limit-reset-by-views.md): Each view renewed a leader's allowance of abandoned forks
+- [future-view-floor-retires-final-wallets](bugs/consensus/future-view-floor-retires-final-wallets.md): After a future view floor, a restore retires final wallets
 - [halt-moves-validators](bugs/consensus/halt-moves-validators.md): A long halt moved the validators to the producers
 - [halted-survivor-recovery-fork](bugs/consensus/halted-survivor-recovery-fork.md): A survivor with a full disk counted as empty in a recovery
 - [holder-lock-on-corrupt-block](bugs/consensus/holder-lock-on-corrupt-block.md): Holders stayed locked on a corrupt block through every recovery
@@ -473,6 +476,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [old-rules-after-failed-views](bugs/consensus/old-rules-after-failed-views.md): A lying leader could choose the rules of 0.1.0 after failed views
 - [outage-prolonged-restart](bugs/consensus/outage-prolonged-restart.md): An outage prolonged the next restart by a minute
 - [paused-provers-replace-leader](bugs/consensus/paused-provers-replace-leader.md): On a starved machine, paused provers can replace an honest leader
+- [prover-owner-without-custody-quorum](bugs/consensus/prover-owner-without-custody-quorum.md): The chain halts if no producer reaches both a prover and a custody quorum
 - [prover-partition](bugs/consensus/prover-partition.md): A prover that only one follower reached got no work
 - [receipt-without-three-copies](bugs/consensus/receipt-without-three-copies.md): A receipt for a block with one or two copies
 - [recovered-lock-without-proof](bugs/consensus/recovered-lock-without-proof.md): A recovery gave validators a lock without its proof
@@ -1051,13 +1055,16 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [backup-test-signal-race](bugs/testing/backup-test-signal-race.md): A backup test raced with the backup
 - [benchmark-ok-with-missed-targets](bugs/testing/benchmark-ok-with-missed-targets.md): The failure benchmark said `ok` when it missed a target
 - [checker-excused-refusals-before-a-generation](bugs/testing/checker-excused-refusals-before-a-generation.md): The history checker mishandled lost governance changes of format 1
+- [checker-missed-detached-disks](bugs/testing/checker-missed-detached-disks.md): The simulator's checker could not read the blocks of detached disks
 - [compaction-test-counts-obsolete-files](bugs/testing/compaction-test-counts-obsolete-files.md): A fault test of the index could wait for ever
 - [deep-search-without-order-tips](bugs/testing/deep-search-without-order-tips.md): A deep model search failed, because it checked progress without order tips
 - [first-fetch-hangs-test](bugs/testing/first-fetch-hangs-test.md): A test of the explorer hung during a restart
 - [masked-mutations](bugs/testing/masked-mutations.md): Three safety rules had no test that failed without them
 - [merged-report-finality-gap](bugs/testing/merged-report-finality-gap.md): A merged report understated the finality gap
 - [private-forks-quadratic-scan](bugs/testing/private-forks-quadratic-scan.md): The search for the available height was quadratic in a tail without custody
+- [replica-answers-ahead-of-checker](bugs/testing/replica-answers-ahead-of-checker.md): A replica answered at a height that the simulator's checker had not read
 - [simulator-exemptions-removed](bugs/testing/simulator-exemptions-removed.md): Exemptions in the simulator hid bugs
+- [small-tail-limit-between-sites](bugs/testing/small-tail-limit-between-sites.md): A seed's backlog took over 60 s to drain under a tail limit of 100
 - [sort-key-reads-the-clock](bugs/testing/sort-key-reads-the-clock.md): A sort key that read the clock crashed the leader
 - [standby-test-races-the-reports](bugs/testing/standby-test-races-the-reports.md): The test of a standby with an invalid registry failed on a busy machine
 - [stopped-test-cluster-loses-ports](bugs/testing/stopped-test-cluster-loses-ports.md): A test's stopped cluster could lose its ports

@@ -64,3 +64,24 @@ The same deployment on other hosts, at `1b2af4f0`, which also limits the ids beh
 
 - **Capped disks:** no view change, and 55,000 to 110,000 a second in every 5 s, or 80,000 on average. Light senders' p99 reached **16 s**, and **6%** of their transfers were refused. Up to 750,000 transfers were unfinalized, which is 9 s of the disks' work; why backpressure admits so many is open.
 - **150,000 random keys a second for 220 s:** the peak held for 90 s, and then fell to about 110,000. Producers took at most 7.9 GiB. One that was killed in second 110 served after **64 s**. Snapshots were 56 to 73 s apart.
+
+## An hour's soak
+
+`1b2af4f0` on seven producers of 4 cores, two provers and 16 validators, in one site, with 4 million wallets and default settings. The load was 10,000 random keys a second, **a fifteenth of the peak**, because the hosts had 21 GB of free disk.
+Every five minutes a node failed: six kills and two erasures of producers, and pauses of 20 to 120 s of two producers, a prover and a validator. The leader was never among them.
+
+All 36 million transfers got a verified receipt, and the audit passed. The p50 was 436 ms, the p99 631, and the slowest transfer took 1,085. There were 5,432 retryable refusals, and no view change.
+
+| An undisturbed producer, by ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Most resident memory, MiB | 1,250 | 1,581 | 1,796 | 2,049 | 2,221 | **2,312** |
+| Most descriptors | 102 | 119 | 122 | 128 | 128 | 129 |
+| Blocks at the end, MiB | 875 | 1,747 | 2,621 | 3,492 | 4,367 | 5,243 |
+| Snapshots and pages of ids, MiB | 838 | 1,247 | 1,574 | 1,994 | 2,123 | 2,515 |
+| The clients' median of each second's p99, ms | 498 | 506 | 509 | 502 | 487 | 488 |
+
+**Memory had not levelled off,** although its growth fell from 331 to 91 MiB in ten minutes. A restarted producer had nearly as much, so it is state and no leak; the nodes of the id tries never leave memory. Nothing pruned, so the disks grew with the history.
+A prover and a validator stayed at 24 MiB or less.
+
+Killed producers served after 1.3 to 9.5 s, and erased ones after 12 and 40. The second threw away 8 s of download, because the snapshot exceeded the allowance for ids, which grows only with each such failure.
+The audit's replay took 338 s on 4 cores, or 107,000 transactions a second.
