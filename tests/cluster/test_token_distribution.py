@@ -53,6 +53,19 @@ class TokenDistributionTest(AccessTestCase):
         self.assertEqual(failure["error"]["code"], "registry_outdated")
         self.assertFalse(poll_until(lambda: self.get_status_code("/v1/accounts/7", token_file) != 401, 2))
 
+    def test_repeated_revocation_sends_what_the_first_run_has_not(self):
+        token_file, token_id = self.issue_token("partner", accounts=7, registry=self.registry_file)
+        self.wait_for_status(token_file, 200, NODES)
+        # Without a chain, it changes only the file, like a run that is interrupted.
+        run_command("token", "revoke", token_id, registry=self.registry_file)
+        for _ in range(2):
+            report = self.cluster.run_command("token", "revoke", token_id, registry=self.registry_file)
+            self.assertEqual(report["token_id"], token_id)
+            self.wait_for_status(token_file, 401, NODES)
+        failure = self.cluster.run_command("token", "revoke", "0" * 16, registry=self.registry_file,
+                                           expected_exit_code=1)
+        self.assert_error(failure, "token_unknown")
+
     def test_no_change_to_a_restored_registry_removes_a_token(self):
         backup = self.registry_file.read_bytes()
         token_file, _ = self.issue_token("partner", accounts=7, registry=self.registry_file)

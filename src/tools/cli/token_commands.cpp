@@ -108,7 +108,7 @@ Result<CommandOutput> send_to_holders(const TokenOptions& options, const TokenRe
                        .is_success = !report->updated_holders.empty()};
 }
 
-Result<CommandOutput> describe_change(const TokenOptions& options, const TokenRecord& record,
+Result<CommandOutput> describe_change(const TokenOptions& options, const boost::json::object& description,
                                       const fs::path& registry_file) {
   const auto registry = load_registry_document(registry_file);
   PROOFLEDGER_RETURN_IF_ERROR(registry);
@@ -117,10 +117,9 @@ Result<CommandOutput> describe_change(const TokenOptions& options, const TokenRe
     print_progress(fmt::format("changed {}; {}", registry_file.string(),
                                registry->seal ? "send it to the holders with `token publish`"
                                               : "producers on other machines need a copy of it"));
-    return CommandOutput{.json = describe_token(record)};
+    return CommandOutput{.json = description};
   }
   return send_to_holders(options, *registry).map([&](CommandOutput output) {
-    const boost::json::object description = describe_token(record);
     output.json.insert(description.begin(), description.end());
     return output;
   });
@@ -158,7 +157,8 @@ Result<CommandOutput> run_issue(const TokenOptions& options) {
   }
   const DirectoryLock lock(registry_file->parent_path());
   return issue_token(*registry_file, options.output_file, options.name, *grant)
-      .and_then([&](const TokenRecord& record) { return describe_change(options, record, *registry_file); });
+      .and_then(
+          [&](const TokenRecord& record) { return describe_change(options, describe_token(record), *registry_file); });
 }
 
 Result<CommandOutput> run_revoke(const TokenOptions& options) {
@@ -168,8 +168,13 @@ Result<CommandOutput> run_revoke(const TokenOptions& options) {
   const auto registry_file = resolve_registry_file(options);
   PROOFLEDGER_RETURN_IF_ERROR(registry_file);
   const DirectoryLock lock(registry_file->parent_path());
+  const auto registry = load_registry_document(*registry_file);
+  PROOFLEDGER_RETURN_IF_ERROR(registry);
+  // An earlier run may have changed the file, and reached no holder.
+  if (const auto& seal = registry->seal; seal && std::ranges::binary_search(seal->revoked_ids, *token_id))
+    return describe_change(options, {{"token_id", format_hex(*token_id)}}, *registry_file);
   return revoke_token(*registry_file, *token_id).and_then([&](const TokenRecord& record) {
-    return describe_change(options, record, *registry_file);
+    return describe_change(options, describe_token(record), *registry_file);
   });
 }
 
