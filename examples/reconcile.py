@@ -28,8 +28,6 @@ def read_entries(statement: ElementTree.Element) -> Counter[Entry]:
 
 
 def list_entries(outcome: proofledger.Outcome, wallet: int) -> list[Entry]:
-    if len(outcome.postings) == 1 and not outcome.change:
-        return []
     return [(f"{outcome.height}-{outcome.index}", sign * (posting.amount or Decimal()),
              # The counterparty of an issuance or a redemption is the issuer.
              proofledger.format_address(outcome.sender if other is None else other)
@@ -45,13 +43,19 @@ def main(genesis_file: str, statement_file: str) -> int:
     opening, closing = (Decimal(get_text(balance, "Amt")) for balance in statement.iterfind("{*}Bal"))
     stated = read_entries(statement)
 
+    client = proofledger.Client(genesis_file)
+    latest = client.load_wallet(wallet).prove_balance()
+    if last_height > latest.height:
+        sys.exit("Stmt/Id names no final blocks, as for a period without a block, so nothing verifies the balances")
     verified: Counter[Entry] = Counter()
-    balance = opening
-    for outcome in proofledger.Client(genesis_file).stream_outcomes(wallet, from_height=first_height, follow=False):
+    balance = latest.total
+    for outcome in client.stream_outcomes(wallet, from_height=first_height, follow=False):
+        assert outcome.balance is not None and outcome.change is not None
         if outcome.height > last_height:
+            balance = outcome.balance - outcome.change
             break
         verified.update(list_entries(outcome, wallet))
-        balance = outcome.balance if outcome.balance is not None else balance
+        balance = outcome.balance
 
     differences = [f"only in the statement: {entry}" for entry in (stated - verified).elements()]
     differences += [f"only in the ledger: {entry}" for entry in (verified - stated).elements()]

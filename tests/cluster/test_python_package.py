@@ -8,10 +8,13 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from pathlib import Path
 
-from harness import TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, wait_until
 from payout_case import PayoutTestCase, Row, format_amount, issue_token, make_rows, pause_finality
 from python_package import install_wheel
+
+EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 
 
 class PythonPackageTest(PayoutTestCase):
@@ -118,6 +121,29 @@ class PythonPackageTest(PayoutTestCase):
     def pay_for_outcome_ids(self, count):
         results = self.load_wallet().send_payments([(row.key, row.recipient, "1", "") for row in make_rows(count)])
         return [result.outcome.id for result in results]
+
+    def test_example_reconciles_a_payment_to_oneself_and_the_balances_of_a_period_without_entries(self):
+        wallet, path = self.load_wallet(), self.get_path("statement.xml")
+
+        def count_differences(balance=None, **bounds):
+            """With `balance`, the statement gets another in its place."""
+            self.cluster.run_command("wallet", "statement", wallet=self.sender, camt=path, **bounds)
+            if balance is not None:
+                path.write_text(path.read_text().replace(f">{balance}<", f">{balance + 1}<"))
+            process = subprocess.run([self.get_path("environment/bin/python"), EXAMPLES_DIRECTORY / "reconcile.py",
+                                      self.cluster.genesis_file, path],
+                                     check=False, timeout=TIMEOUT_SECONDS, stdout=subprocess.PIPE, text=True)
+            return int(process.stdout.rpartition("difference_count: ")[2])
+
+        initial = wallet.prove_balance()
+        wallet.send_payment("own", self.sender, "1.00")
+        first_height = wallet.send_payment("other", 2, "2.00").outcome.height + 1
+        wait_until("a later block is final", lambda: wallet.prove_balance().height >= first_height)
+        self.assertEqual(count_differences(), 0)
+        before = {"from": initial.height, "through": initial.height}
+        for bounds, balance in (before, initial.total), ({"from": first_height}, initial.total - 2):
+            with self.subTest(bounds=bounds):
+                self.assertEqual((count_differences(**bounds), count_differences(balance, **bounds)), (0, 1))
 
     def run_program(self, program):
         return subprocess.run([self.get_path("environment/bin/python"), "-c", program, self.cluster.genesis_file,
