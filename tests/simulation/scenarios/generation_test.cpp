@@ -1,4 +1,5 @@
 #include "availability/messages.hpp"
+#include "chain/view_floor_margin.hpp"
 #include "governance/recovery_review.hpp"
 #include "history/block_store.hpp"
 #include "simulation/recovery_operator.hpp"
@@ -83,7 +84,11 @@ class GenerationScenarioTest : public LoadedClusterTest {
     return kept_block;
   }
 
-  RecoveryDraft create_draft() {
+  RecoveryDraft create_draft(std::optional<View> view_floor = std::nullopt) {
+    if (view_floor) {
+      return governance.create_draft(
+          {.accepted_warnings = {"witnesses_missing", "view_floor_unexpected"}, .view_floor = view_floor});
+    }
     return governance.create_draft({.accepted_warnings = {"witnesses_missing", "nodes_missing"}});
   }
 
@@ -118,6 +123,45 @@ class GenerationScenarioTest : public LoadedClusterTest {
     add_final_headers(cluster.get_finalized_height());
     restore_cluster();
     return account_id;
+  }
+
+  /// Recovers with a view floor 10 minutes ahead, which it returns, and replaces the backups.
+  View recover_with_future_view_floor() {
+    const View view_floor = derive_view_floor(get_holder(0).host.get_runtime().scheduler.get_wall_time_ms() + 600'000);
+    EXPECT_TRUE(governance.apply_draft(create_draft(view_floor)));
+    cluster.wait_until("the waiting transfer has a receipt", [&] { return waiting_transfer->record.has_value(); });
+    cluster.finish();
+    crash_provers();
+    cluster.run_for(1s);
+    for (uint32_t index = 0; index < holder_count; ++index) backups[index] = get_holder(index).back_up_disk();
+    return view_floor;
+  }
+
+  /// A recovery with `first_floor` keeps an opening, and a second restore loses only its start.
+  void expect_kept_account_retired(std::optional<View> first_floor) {
+    const AccountId account_id = count_final_accounts();
+    const Submission& opening = cluster.get_workload().submit_opening(0);
+    cluster.run_for(300ms);
+    for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
+    restore_cluster();
+    const RecoveryDraft first = create_draft(first_floor);
+    // This leader finalizes the kept blocks, and does not order the start.
+    install_first_leader(first, "ignore-generation");
+    ASSERT_TRUE(governance.apply_draft(first));
+    add_final_headers(first.get_kept_height());
+    ASSERT_EQ(cluster.get_finalized_height(), first.get_kept_height());
+    ASSERT_EQ(count_final_accounts(), account_id + 1);
+
+    restore_cluster();
+    const RecoveryDraft second = create_draft(first_floor ? std::optional(*first_floor + 25'000) : std::nullopt);
+    if (!first_floor) {
+      EXPECT_THAT(governance.list_warnings(second), ElementsAre("witnesses_missing"));
+    }
+    ASSERT_EQ(second.generation.value().start.generation.lock_height, first.get_kept_height());
+    EXPECT_EQ(second.generation.value().start.generation.first_retired_account, account_id);
+    ASSERT_TRUE(governance.apply_draft(second));
+    EXPECT_EQ(wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1)), Outcome::unknown_recipient);
+    EXPECT_LE(opening.height, first.get_kept_height());
   }
 
   /// Finalizes the opening of an account, and orders an uncertified block that pays it. Returns the payment.
@@ -254,27 +298,12 @@ TEST_F(GenerationScenarioTest, BlocksAfterAnUncertifiedOpeningAreKeptWithoutAWar
 }
 
 TEST_F(GenerationScenarioTest, KeptAccountIsRetiredAlthoughASecondRestoreLosesTheStart) {
-  const AccountId account_id = count_final_accounts();
-  const Submission& opening = cluster.get_workload().submit_opening(0);
-  cluster.run_for(300ms);
-  for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
-  restore_cluster();
-  const RecoveryDraft first = create_draft();
-  // This leader finalizes the kept blocks, and does not order the start.
-  install_first_leader(first, "ignore-generation");
-  ASSERT_TRUE(governance.apply_draft(first));
-  add_final_headers(first.get_kept_height());
-  ASSERT_EQ(cluster.get_finalized_height(), first.get_kept_height());
-  ASSERT_EQ(count_final_accounts(), account_id + 1);
+  expect_kept_account_retired(std::nullopt);
+}
 
+TEST_F(GenerationScenarioTest, KeptAccountIsRetiredAfterAFutureViewFloor) {
   restore_cluster();
-  const RecoveryDraft second = create_draft();
-  EXPECT_THAT(governance.list_warnings(second), ElementsAre("witnesses_missing"));
-  ASSERT_EQ(second.generation.value().start.generation.lock_height, first.get_kept_height());
-  EXPECT_EQ(second.generation.value().start.generation.first_retired_account, account_id);
-  ASSERT_TRUE(governance.apply_draft(second));
-  EXPECT_EQ(wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1)), Outcome::unknown_recipient);
-  EXPECT_LE(opening.height, first.get_kept_height());
+  expect_kept_account_retired(recover_with_future_view_floor() + view_floor_margin + 1);
 }
 
 TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredWithoutAnEarlierRecovery) {
@@ -285,21 +314,23 @@ TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredWithoutAnEa
 
 TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredAfterAFutureViewFloor) {
   restore_cluster();
-  const uint64_t time_ms = get_holder(0).host.get_runtime().scheduler.get_wall_time_ms();
-  DraftRequest request{.accepted_warnings = {"witnesses_missing", "view_floor_unexpected"},
-                       .view_floor = derive_view_floor(time_ms + 600'000)};
-  const RecoveryDraft first = governance.create_draft(request);
-  ASSERT_TRUE(governance.apply_draft(first));
-  expect_generation(first);
-  crash_provers();
-  cluster.run_for(1s);
-  for (uint32_t index = 0; index < holder_count; ++index) backups[index] = get_holder(index).back_up_disk();
-
+  const View view_floor = recover_with_future_view_floor();
   const AccountId account_id = restore_after_final_opening();
-  request.view_floor = derive_view_floor(time_ms + 700'000);
-  ASSERT_TRUE(governance.apply_draft(governance.create_draft(request)));
+  ASSERT_TRUE(governance.apply_draft(create_draft(view_floor + 25'000)));
+  EXPECT_EQ(wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1)), Outcome::applied);
+}
+
+TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredAfterAFutureViewFloorWithoutAGeneration) {
+  for (const uint32_t index : {0U, 1U}) cluster.get_member(make_validator_id(index)).restore_disk({});
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
+  expect_finality_halt(2s);
+  const View view_floor = recover_with_future_view_floor();
+  ASSERT_THAT(cluster.get_checker().get_ledger().get_model().get_registry().generations, testing::IsEmpty());
+  const AccountId account_id = restore_after_final_opening();
+  ASSERT_TRUE(governance.apply_draft(create_draft(view_floor + 25'000)));
   const Outcome outcome = wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1));
-  expect_known_failure("after a view floor in the future, a restore retires the accounts of the last final block",
+  expect_known_failure("the state lacks a future view floor that started no generation, so a restore retires accounts",
                        [&] { EXPECT_EQ(outcome, Outcome::applied); });
 }
 
