@@ -47,6 +47,16 @@ class RestoreTestCase(ClusterTestCase):
             cluster.run_command("restore", self.get_path("backup"), node=name)
         return survivor
 
+    def send_approved(self, *arguments, key_file=None, expected_outcome="applied", **options):
+        """Sends an operation with the approval of governance."""
+        run, draft_file = self.cluster.run_command, self.get_path("draft.json")
+        draft = run(*arguments, draft=draft_file, **options)
+        consent = {"wallet": draft["sender"], "kind": draft["operation"]["kind"]}
+        run("transaction", "approve", draft_file, key_file=self.cluster.directory / "governance.key", **consent)
+        run("transaction", "sign", draft_file, **consent, **({"key_file": key_file} if key_file else {}))
+        self.assertEqual(run("transaction", "submit", draft_file)["outcome"], expected_outcome)
+        draft_file.unlink()
+
     def recover_cluster(self, **options):
         return self.cluster.run_command("cluster", "recover", allow_payments=True, accept="witnesses_missing",
                                         **options)

@@ -4,7 +4,7 @@ import json
 import signal
 
 from api_client import make_transfer, sign_transactions
-from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, send_http_request, wait_until, write_csv
+from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, run_command, send_http_request, wait_until, write_csv
 from import_case import import_wallet, try_import
 from payout_case import Row, issue_token, kill_command, read_csv, start_payout
 from restore_case import RestoreTestCase
@@ -123,6 +123,39 @@ class ImportTest(RestoreTestCase):
         self.assertEqual(self.fetch_mode(), "importing")
         self.assertEqual(import_wallet(self.cluster, WALLET, keys=keys)["paid_key_count"], LARGE_KEY_COUNT)
         self.assert_many_keys_are_paid_once()
+
+    def test_replaced_key_does_not_prevent_the_repeat_of_a_lost_import(self):
+        run, start = self.cluster.run_command, self.cluster.start_command
+        self.assertEqual(self.send_old_payments({0: 1}), ["applied"])
+        keys, key_file = self.write_keys([0]), self.get_path("new.key")
+        height = int(run("wallet", "status", wallet=WALLET, nonce=0)["height"])
+        wait_until("producer-0 has the payment",
+                   lambda: self.cluster.fetch_node_status("producer-0")["finalized_height"] >= height)
+        self.back_up_holder("producer-0")
+        run("wallet", "import", wallet=WALLET, keys=keys)
+        run("key", "rotate", wallet=WALLET, new_key_file=key_file)
+        self.cluster.stop()
+        self.restore_holders()
+        run("cluster", "recover", accept="witnesses_missing")
+
+        for arguments in ["enable-ids"], ["import", "--keys", keys], ["cancel-nonces", "--first", 1, "--last", 9]:
+            self.assert_error(start("wallet", *arguments, wallet=WALLET).wait_for_result(), "payments_suspended",
+                              "--draft")
+        draft_file = self.get_path("unapproved.json")
+        run("wallet", "enable-ids", wallet=WALLET, draft=draft_file)
+        run("transaction", "sign", draft_file, wallet=WALLET, kind="enable_ids")
+        self.assert_error(start("transaction", "submit", draft_file, timeout=2).wait_for_result(), "timeout")
+        self.assertEqual(run("wallet", "cancel-nonces", wallet=WALLET, first=1, last=1)["cancelled_nonce_count"], 1)
+        self.send_approved("wallet", "cancel-nonces", wallet=WALLET, first=2, last=9, expected_outcome="cancelled")
+        self.send_approved("wallet", "import", wallet=WALLET)
+        self.assertEqual(self.fetch_mode(), "importing")
+        self.send_approved("wallet", "signers", "remove", wallet=WALLET,
+                           public_key=run_command("key", "show", key_file)["public_key"])
+        run("registry", "apply", resume_payments=True)
+
+        self.assertEqual(run("wallet", "import", wallet=WALLET, keys=keys, key_file=key_file)["paid_key_count"], 1)
+        run("transfer", "--from", WALLET, to=RECIPIENT, amount="0.01", idempotency_key="order-0", key_file=key_file)
+        self.assertEqual(self.fetch_debit(), 1)
 
     def test_import_starts_again_after_a_restore(self):
         keys = self.pay_many_keys()

@@ -54,16 +54,6 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         wait_until("producer-0 has the reservation",
                    lambda: self.cluster.fetch_node_status("producer-0")["finalized_height"] >= int(height))
 
-    def send_approved(self, *arguments, key_file=None, **options):
-        """Sends an operation with the approval of governance."""
-        run, draft_file = self.cluster.run_command, self.get_path("draft.json")
-        draft = run(*arguments, draft=draft_file, **options)
-        consent = {"wallet": draft["sender"], "kind": draft["operation"]["kind"]}
-        run("transaction", "approve", draft_file, key_file=self.cluster.directory / "governance.key", **consent)
-        run("transaction", "sign", draft_file, **consent, **({"key_file": key_file} if key_file else {}))
-        self.assertEqual(self.send("transaction", "submit", draft_file), "applied")
-        draft_file.unlink()
-
     def apply_changes(self, send_restricted):
         """`send_restricted` sends the operations that need an approval while payments are suspended."""
         run = self.cluster.run_command
@@ -73,7 +63,7 @@ class RestoreProcedureTest(RestoreTestCase, AccessTestCase):
         send_restricted("wallet", "signers", "set", wallet=SHARED, threshold=2,
                         signer=[self.keys["alice"], self.keys["bob"]])
         send_restricted("wallet", "recovery", "remove", wallet=RECOVERABLE)
-        run("wallet", "enable-ids", wallet=LEGACY)
+        send_restricted("wallet", "enable-ids", wallet=LEGACY)
         send_restricted("reservation", "capture", "--from", PAYER, reservation="remittance")
         send_restricted("reservation", "void", "--from", PAYER, reservation="withdrawn order")
         run("wallet", "cancel", wallet=PAYER, idempotency_key="paid in cash")

@@ -293,7 +293,7 @@ TEST_F(LostBlockTest, PermanentlyRefusedFormat1TransferNeverPays) {
   EXPECT_EQ(execute(transfer), "payments_suspended");
   Transaction enabling = sign_attempt(legacy_wallet, {enable_ids_id}, EnableIds());
   enabling.generation = 7;
-  ASSERT_EQ(execute(sign_again(enabling)), "applied");
+  ASSERT_EQ(execute(add_governance_approvals(enabling)), "applied");
   resume_payments();
   EXPECT_EQ(execute(transfer), "format_not_accepted");
 }
@@ -322,10 +322,22 @@ TEST_F(LostBlockTest, ChangeThatNobodyRepeatsOutlastsTheResumption) {
 
 TEST_F(LostBlockTest, ReplacedKeyThatCancelsAllNoncesDoesNotPreventTheRotation) {
   restore_backup();
-  ASSERT_EQ(execute(legacy_wallet, CancelNonces{nonce_max}), "applied");
-  ASSERT_EQ(send_with_id(enable_ids_id, EnableIds()), "applied");
-  const Transaction rotation = sign_with_id(make_attempt(legacy_wallet, "rotation").id, RotateKey{get_key(20)});
-  EXPECT_EQ(execute(add_governance_approvals(rotation)), "applied");
+  EXPECT_EQ(execute(legacy_wallet, CancelNonces{nonce_max}), "payments_suspended");
+  EXPECT_EQ(send_approved(legacy_wallet, RotateKey{get_key(20)}), "applied");
+}
+
+TEST_F(LostBlockTest, UnapprovedTransactionUsesOneNonceOrIdAndChangesNoMode) {
+  restore_backup();
+  const auto make_cancellation = [&](Nonce first, Nonce last) {
+    Transaction transaction = make_transaction(legacy_wallet, CancelNonces{last});
+    transaction.nonce = first;
+    return sign_again(transaction);
+  };
+  EXPECT_EQ(execute(make_cancellation(10, 10)), "applied");
+  EXPECT_EQ(execute(make_cancellation(11, 12)), "payments_suspended");
+  EXPECT_EQ(execute(add_governance_approvals(make_cancellation(11, 12))), "applied");
+  EXPECT_EQ(send(1, EnableEntryCount()), "payments_suspended");
+  EXPECT_EQ(send_approved(1, EnableEntryCount()), "applied");
 }
 
 TEST_F(LostBlockTest, ReplacedKeyDoesNotPreventTheRepeatOfAnImport) {
@@ -338,9 +350,14 @@ TEST_F(LostBlockTest, ReplacedKeyDoesNotPreventTheRepeatOfAnImport) {
   ASSERT_EQ(send_with_id(enable_ids_id, EnableIds()), "applied");
   ASSERT_EQ(send(legacy_wallet, RotateKey{get_key(20)}), "applied");
   restore_backup();
-  const std::string result = send_with_id(enable_ids_id, EnableIds());
-  expect_known_failure("a replaced key enables ids without the lost import, so an imported key can pay again",
-                       [&] { EXPECT_EQ(result, "payments_suspended"); });
+  EXPECT_EQ(send_with_id(enable_ids_id, EnableIds()), "payments_suspended");
+  EXPECT_EQ(send_with_id(begin_import_id, BeginImport()), "payments_suspended");
+  ASSERT_EQ(execute(add_governance_approvals(sign_with_id(begin_import_id, BeginImport()))), "applied");
+  EXPECT_EQ(send_with_id(replace_payment_number({}, 2), ImportIds{{{id}}}), "payments_suspended");
+  EXPECT_EQ(send_with_id(enable_ids_id, EnableIds()), "payments_suspended");
+  ASSERT_EQ(send_approved(legacy_wallet, RotateKey{get_key(20)}), "applied");
+  resume_payments();
+  EXPECT_EQ(send_with_id(enable_ids_id, EnableIds()), "wrong_key");
 }
 
 TEST_F(LostBlockTest, ReplacedKeyDoesNotCancelTheRepeatOfAKeyRecovery) {

@@ -273,13 +273,11 @@ bool ReferenceModel::has_valid_ids(const Transaction& transaction) const {
 }
 
 bool ReferenceModel::can_execute_during_suspension(const Transaction& transaction) const {
-  static const std::set<std::string_view> unrestricted_kinds{"open_account",   "open_recoverable_account",
-                                                             "cancel_nonces",  "change_membership",
-                                                             "salt_accounts",  "change_registry",
-                                                             "abort_attempt",  "cancel_id",
-                                                             "begin_import",   "import_ids",
-                                                             "enable_ids",     "enable_entry_count",
-                                                             "cancel_recovery"};
+  static const std::set<std::string_view> unrestricted_kinds{"open_account",      "open_recoverable_account",
+                                                             "change_membership", "salt_accounts",
+                                                             "change_registry",   "abort_attempt",
+                                                             "cancel_id",         "cancel_recovery"};
+  if (transaction.operation == Operation(CancelNonces{transaction.nonce})) return true;
   const auto* freezing = find_kind<SetFrozen>(transaction.operation);
   if (freezing != nullptr && freezing->is_frozen) return true;
   std::set<PublicKey> missing_keys = governance_keys_;
@@ -307,6 +305,11 @@ std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& tr
   if (!is_format_2 && sender.mode != AccountMode::legacy) return SkipReason::format_not_accepted;
   if (payment && !is_reserved(payment->id) && sender.mode != AccountMode::ids) return SkipReason::import_required;
   if (!has_valid_fields(transaction, descriptor.rules_version)) return SkipReason::invalid_fields;
+  if (const auto* cancellation = std::get_if<CancelNonces>(&transaction.operation)) {
+    const auto used_nonce = sender.used_nonces.upper_bound(transaction.nonce);
+    if (used_nonce != sender.used_nonces.end() && *used_nonce <= cancellation->last_nonce)
+      return SkipReason::invalid_fields;
+  }
   if (descriptor.rules_version >= RulesVersion::version_4 &&
       find_first_target(transaction, descriptor.certified_account_count) < get_account_count()) {
     return SkipReason::account_not_certified;
@@ -331,9 +334,7 @@ ExecutionResult ReferenceModel::execute(const Transaction& transaction, const Bl
   std::set<Nonce> used_nonces = sender.used_nonces;
   if (!transaction.payment) used_nonces.insert(transaction.nonce);
   if (const auto* cancellation = std::get_if<CancelNonces>(&transaction.operation)) {
-    for (Nonce nonce = transaction.nonce + 1; nonce <= cancellation->last_nonce; ++nonce) {
-      if (!used_nonces.insert(nonce).second) return SkipReason::invalid_fields;
-    }
+    for (Nonce nonce = transaction.nonce + 1; nonce <= cancellation->last_nonce; ++nonce) used_nonces.insert(nonce);
   }
   Account account;
   set_account_nonces(account, used_nonces);

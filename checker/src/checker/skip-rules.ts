@@ -64,20 +64,15 @@ export function listAuthorityChanges(observations: Observations): Map<number, (P
   return new Map([...changes].filter(([id]) => controlledIds.has(id)));
 }
 
-/** With a freeze, they execute during a suspension without governance's approval. */
+/** With a freeze and the cancellation of one nonce, they execute during a suspension without governance's approval. */
 const UNRESTRICTED_KINDS: Transaction["operation"]["kind"][] = [
   "open_account",
   "open_recoverable_account",
-  "cancel_nonces",
   "change_membership",
   "salt_accounts",
   "change_registry",
   "abort_attempt",
   "cancel_id",
-  "begin_import",
-  "import_ids",
-  "enable_ids",
-  "enable_entry_count",
   "cancel_recovery",
 ];
 
@@ -174,10 +169,11 @@ export class SkipRules {
     return format !== 2 && membership !== undefined && selectGovernanceGeneration(membership, generation) !== "0";
   }
 
-  private awaitsResumption({ sender, operation, approvals = [] }: Transaction, position: Position): boolean {
+  private awaitsResumption({ sender, nonce, operation, approvals = [] }: Transaction, position: Position): boolean {
     if (!this.suspensionChanges.findLast((change) => comparePositions(change, position) < 0)?.isSuspended) return false;
     if (UNRESTRICTED_KINDS.includes(operation.kind) || (operation.kind === "set_frozen" && operation.is_frozen))
       return false;
+    if (operation.kind === "cancel_nonces" && operation.last_nonce === nonce) return false;
     const { governance_keys, governance_threshold } = this.observations.epochs.findByHeight(position.height).membership;
     const approverKeys = governance_keys.filter((key) =>
       approvals.some(({ account_id, public_key }) => account_id === sender && public_key === key),

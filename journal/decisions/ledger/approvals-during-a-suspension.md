@@ -28,6 +28,18 @@ It still needs the sender's own key, so governance gains no power over a wallet.
 `spec/suspension.pml` and `spec/reservation.pml` were changed and run before the code. Both hold under the rule (5 and 315 states). Each fails if one of rotation, unfreeze, capture or void needs no approval, or if no unfreeze can execute.
 A void looks harmless, but in `reservation_early_void` it prevents the repeat of a lost capture.
 
+## Exempt kinds
+
+The first version listed the kinds that need the approval, and [missed the changes of a mode](../../bugs/backup/replaced-key-prevents-repeats.md). The rule now lists the exempt ones, so a new kind needs the approval by default.
+
+| Exempt | Reason |
+|---|---|
+| Membership and registry changes, and a start | Governance signs them |
+| Openings and `salt_accounts` | They change no balance, key or mode of an existing account |
+| `abort_attempt`, `cancel_id`, and a `cancel_nonces` of one nonce | They use one id or nonce, as any exempt kind does, and only prevent a payment. With an approval, more lost cancellations would stay lost, and then pay. |
+| A freeze | It is reversible |
+| `cancel_recovery` | It is the owner's only defence, and [must not depend on governance](../../reviews/limits-of-restores.md#a-replaced-key-cancels-the-repeat-of-a-key-recovery) |
+
 ## Cost
 
 - Each lost key change, void and capture needs a signature of each governance signer, and nobody can repeat one alone before the resumption.
@@ -38,8 +50,8 @@ A void looks harmless, but in `reservation_early_void` it prevents the repeat of
 ## What remains
 
 - A change that nobody repeats is lost once payments resume, by the argument above: `ChangeThatNobodyRepeatsOutlastsTheResumption` is expected to fail. A void needs its resolver's key, so a resolver that repeats none can capture until the expiry time, as it could have before its void.
-- A replaced key can still cancel nonces and idempotency keys, and a revoked authority can freeze or open wallets until its revocation is repeated. None of these moves funds.
-  It can also [prevent the repeat of an import or of a key recovery](../../bugs/backup/replaced-key-prevents-repeats.md), which can cost funds after the resumption.
+- A replaced key can still use up single nonces and the idempotency keys that it guesses, and a revoked authority can freeze or open wallets until its revocation is repeated. None of these moves funds.
+  It can also [prevent the repeat of a key recovery](../../bugs/backup/replaced-key-prevents-repeats.md), which can cost funds after the resumption.
 - If governance states too low a `--highest-wallet-id`, a lost address gets a new owner. The disks of a history whose lost blocks opened n wallets equal those of one that opened n + 1, and a payment names only the id.
   So no check can refuse the bound n in the second and accept it in the first. The default already refuses: [no wallet is opened](../consensus/lost-addresses.md#the-highest-id) without a stated bound.
   `TooFewPlaceholdersGiveNoLostAddressToAnotherOwner` stays an expected failure. Placeholders for all remaining ids would end openings for ever, and a fixed margin only moves the bound.

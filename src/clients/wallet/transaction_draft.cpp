@@ -100,7 +100,7 @@ Status verify_draft(const TransactionDraft& draft) {
                         signer.account_id);
     }
   }
-  if (!transaction.payment && !draft.idempotency_key) return {};
+  if (!draft.idempotency_key && transaction.payment == find_mode_change_attempt(transaction.operation)) return {};
   const Result<PaymentId> id =
       derive_payment_id(draft.chain_id, transaction.sender, draft.idempotency_key.value_or(""));
   if (id && transaction.payment && *id == transaction.payment->id) return {};
@@ -108,6 +108,12 @@ Status verify_draft(const TransactionDraft& draft) {
 }
 
 }  // namespace
+
+std::optional<PaymentAttempt> find_mode_change_attempt(const Operation& operation) {
+  if (find_kind<BeginImport>(operation) != nullptr) return PaymentAttempt{begin_import_id};
+  if (find_kind<EnableIds>(operation) != nullptr) return PaymentAttempt{enable_ids_id};
+  return std::nullopt;
+}
 
 Hash TransactionDraft::compute_digest() const {
   std::vector<Cosignature> signers = list_signers(transaction);

@@ -48,4 +48,7 @@ std::string format_draft_file(const TransactionDraft& draft);
 /// keys are those of the accounts.
 Result<TransactionDraft> parse_draft_file(std::string_view text, const Hash& chain_id);
 
+/// Returns the reserved attempt of a BeginImport or an EnableIds, whose draft has no idempotency_key.
+std::optional<PaymentAttempt> find_mode_change_attempt(const Operation& operation);
+
 }  // namespace proofledger

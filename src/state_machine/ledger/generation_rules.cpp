@@ -6,6 +6,14 @@
 #include "ledger/state_hash.hpp"
 
 namespace proofledger {
+namespace {
+
+template <typename... Kinds>
+bool has_any_kind(const Operation& operation) {
+  return ((find_kind<Kinds>(operation) != nullptr) || ...);
+}
+
+}  // namespace
 
 Transaction make_generation_transaction(const StartGeneration& operation, const Hash& chain_id, const SigningKey& key) {
   // No account ever has this id.
@@ -53,15 +61,17 @@ void revert_generation_start(Registry& registry, bool were_payments_suspended) {
   --registry.sequence;
 }
 
-bool awaits_resumed_payments(const Operation& operation) {
-  return visit_operation(
-      operation, [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return true; },
-      [](const ReservationKind auto&) { return true; },
-      [](const OneOf<RotateKey, SetSigners, SetRecovery, RequestRecovery, CompleteRecovery> auto&) { return true; },
-      [](const SetFrozen& freezing) { return !freezing.is_frozen; },
-      [](const OneOf<OpenAccount, OpenRecoverableAccount, CancelNonces, CancelRecovery, ChangeMembership, SaltAccounts,
-                     ChangeRegistry, StartGeneration> auto&) { return false; },
-      [](const IdMaintenance auto&) { return false; });
+bool awaits_resumed_payments(const Transaction& transaction) {
+  const Operation& operation = transaction.operation;
+  // Governance signs these itself.
+  if (has_any_kind<ChangeMembership, ChangeRegistry, StartGeneration>(operation)) return false;
+  // Of an existing account, these change only salts and the sender's one nonce or id.
+  if (has_any_kind<OpenAccount, OpenRecoverableAccount, SaltAccounts, AbortAttempt, CancelId>(operation)) return false;
+  if (has_any_kind<CancelNonces>(operation)) return get_last_nonce(transaction) != transaction.nonce;
+  // These two are reversible, and prevent a payment or a change of control.
+  if (has_any_kind<CancelRecovery>(operation)) return false;
+  const auto* freezing = find_kind<SetFrozen>(operation);
+  return freezing == nullptr || !freezing->is_frozen;
 }
 
 bool has_governance_approval(const Transaction& transaction, const TransitionContext& context) {

@@ -29,9 +29,10 @@ void apply_generation_start(Registry& registry, const GenerationStart& start, co
                             uint32_t account_count);
 void revert_generation_start(Registry& registry, bool were_payments_suspended);
 
-/// Returns true if `operation` moves or releases funds, or changes who controls an existing account. A lost block may
-/// have revoked the sender's key or role, so while payments are suspended, it needs has_governance_approval().
-bool awaits_resumed_payments(const Operation& operation);
+/// Returns true if `transaction` needs has_governance_approval() while payments are suspended, because a lost block may
+/// have revoked the sender's key or role. That is every kind but the listed ones, which move no funds and change the
+/// control or mode of no existing account.
+bool awaits_resumed_payments(const Transaction& transaction);
 /// Returns true if the threshold of the block's governance keys is among the approvals for the sender of `transaction`,
 /// which has passed has_valid_approvals().
 bool has_governance_approval(const Transaction& transaction, const TransitionContext& context);

@@ -297,7 +297,7 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       find_first_target(transaction, context.certified_account_count) < context.account_count) [[unlikely]] {
     return SkipReason::account_not_certified;
   }
-  if (state.registry.are_payments_suspended() && awaits_resumed_payments(transaction.operation) &&
+  if (state.registry.are_payments_suspended() && awaits_resumed_payments(transaction) &&
       !has_governance_approval(transaction, context)) [[unlikely]] {
     return SkipReason::payments_suspended;
   }

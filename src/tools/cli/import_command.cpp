@@ -5,6 +5,7 @@
 #include "cli/commands.hpp"
 #include "cli/import_report.hpp"
 #include "cli/integer_option.hpp"
+#include "cli/operation_command.hpp"
 #include "cli/payout_input_options.hpp"
 #include "import/import_ledger.hpp"
 #include "import/key_file.hpp"
@@ -27,6 +28,7 @@ struct ImportOptions {
   Height first_cosigned_height = 1;
   std::filesystem::path unmatched_file;
   std::string accepted_digest;
+  std::filesystem::path draft_file;
   bool is_dry_run = false;
 };
 
@@ -104,6 +106,12 @@ class ImportRun {
         history_{.account_id = session.wallet.get_id(), .first_cosigned_height = options.first_cosigned_height} {}
 
   Status run_steps() {
+    if (mode_ != AccountMode::ids && !options_.is_dry_run) {
+      PROOFLEDGER_RETURN_IF_ERROR(check_payments_resumed(
+          *session_.client,
+          "the start of an import, which --draft writes for \"transaction approve\". Repeat this command once payments "
+          "have resumed; until then the wallet pays no key"));
+    }
     const Result<std::optional<Height>> begin_height = ledger_.find_begin_height(session_.state.height);
     PROOFLEDGER_RETURN_IF_ERROR(begin_height);
     // A legacy wallet is matched once before begin_import, so that an error leaves its old programs working.
@@ -215,6 +223,8 @@ bool has_chain_changed(Client& client, const SigningContext& context) {
 }
 
 Result<CommandOutput> run_import_command(const ImportOptions& options) {
+  if (!options.draft_file.empty())
+    return draft_operation({.wallet = options.wallet, .draft_file = options.draft_file}, BeginImport());
   std::optional<KeySeed> key_seed;
   if (!options.is_dry_run)
     PROOFLEDGER_RETURN_IF_ERROR(load_wallet_key(options.wallet).map([&](const KeySeed& seed) { key_seed = seed; }));
@@ -269,6 +279,8 @@ void add_import_command(CommandLine& command_line, CLI::App& wallet_group) {
   command.add_option("--accept-unmatched", options->accepted_digest, "None of those payments can be requested again")
       ->type_name("DIGEST");
   command.add_flag("--dry-run", options->is_dry_run, "List the old payouts and match the keys; send nothing");
+  add_draft_option(command, options->draft_file, "only begin_import, for the approval of governance")
+      ->excludes("--keys", "--payout", "--unmatched", "--accept-unmatched", "--dry-run");
   add_column_options(command, options->payout_format);
   add_format_options(command, options->payout_format.profile);
 }

@@ -35,16 +35,14 @@ CommandOutput describe_key(const KeySeed& seed) {
 
 /// Fails with the commands that rotate with the approval of governance, if the rotation needs that.
 Status check_payments_resumed(const RotationOptions& options, const WalletSession& session, const PublicKey& new_key) {
-  const Result<RegistryAnswer> answer = session.client->prove_registry();
-  PROOFLEDGER_RETURN_IF_ERROR(answer);
-  if (!answer->proof.registry.are_payments_suspended()) return {};
-  return make_error(
-      "payments_suspended",
-      "payments are suspended after a restore, so governance must approve the new key. Run \"wallet signers remove "
-      "--wallet {} --public-key {} --draft FILE\". Governance then runs \"transaction approve FILE\", and you "
-      "\"transaction sign FILE --key-file {}\", both with --wallet and --kind set_signers, and \"transaction submit\"",
-      options.wallet.account_id, format_public_key(new_key),
-      get_retired_key_file(options.new_key_file, session.state.account.key).string());
+  return check_payments_resumed(
+      *session.client,
+      fmt::format(
+          "the new key. Run \"wallet signers remove --wallet {} --public-key {} --draft FILE\". Governance then "
+          "runs \"transaction approve FILE\", and you \"transaction sign FILE --key-file {}\", both with "
+          "--wallet and --kind set_signers, and \"transaction submit\"",
+          options.wallet.account_id, format_public_key(new_key),
+          get_retired_key_file(options.new_key_file, session.state.account.key).string()));
 }
 
 // The new key is on disk before the rotation is signed, and the old file is never touched. Whatever happens, one of the

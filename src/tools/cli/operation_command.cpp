@@ -57,7 +57,8 @@ class OperationRun {
         transaction_{.sender = plan.sender,
                      .nonce = options.nonce.value_or(no_nonce),
                      .operation = plan.operation,
-                     .format = TransactionFormat::version_2},
+                     .format = TransactionFormat::version_2,
+                     .payment = find_mode_change_attempt(plan.operation)},
         submission_{.sender = plan.sender,
                     .makes_new_attempt = key_.retries_failed || key_.replaced_attempt,
                     .receipt_file = options.receipt_file,
@@ -84,7 +85,7 @@ class OperationRun {
 
   /// Generates a key if the command has neither a key nor a nonce, and the sender accepts keys.
   Status choose_key() {
-    if (options_.nonce) return {};
+    if (options_.nonce || transaction_.payment) return {};
     std::optional<AccountMode> mode = plan_.sender_mode;
     if (!mode) {
       const Result<FinalAccount> state = connection_.prove_account(plan_.sender);
@@ -253,7 +254,7 @@ class OperationRun {
   }
 
   Result<CommandOutput> write_draft() {
-    if (!key_.idempotency_key && !options_.nonce) {
+    if (!transaction_.payment && !options_.nonce) {
       const Result<Nonce> nonce = draw_unused_nonce(connection_.make_wallet(plan_.sender));
       PROOFLEDGER_RETURN_IF_ERROR(nonce);
       transaction_.nonce = *nonce;
@@ -297,6 +298,16 @@ Result<CommandOutput> run_operation(const OperationOptions& options, const Walle
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file));
   PROOFLEDGER_RETURN_IF_ERROR(check_operation_identity(options, plan));
   return OperationRun(options, connection, plan).run();
+}
+
+Result<CommandOutput> draft_operation(const OperationOptions& options, const Operation& operation) {
+  return connect_wallets(options.wallet).and_then([&](const WalletConnection& connection) {
+    return run_operation(options, connection, {options.wallet.account_id, operation});
+  });
+}
+
+CLI::Option* add_draft_option(CLI::App& command, std::filesystem::path& draft_file, const std::string& description) {
+  return command.add_option("--draft", draft_file, "Send nothing, and write " + description)->type_name("FILE");
 }
 
 }  // namespace proofledger

@@ -60,6 +60,11 @@ struct PlannedOperation {
 Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
                                     const PlannedOperation& plan);
 
+/// Writes options.draft_file with `operation` of options.wallet.
+Result<CommandOutput> draft_operation(const OperationOptions& options, const Operation& operation);
+/// Adds --draft to a command that has no OperationOptions.
+CLI::Option* add_draft_option(CLI::App& command, std::filesystem::path& draft_file, const std::string& description);
+
 /// Adds --legs and --decimal-separator.
 void add_legs_options(CLI::App& command, LegsOptions& options, const std::string& description);
 

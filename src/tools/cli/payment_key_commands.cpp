@@ -18,12 +18,8 @@ struct KeyCommandOptions {
 
 /// `operation` is an AbortAttempt or a CancelId.
 Result<CommandOutput> run_key_operation(KeyCommandOptions options, const Operation& operation) {
-  if (!options.draft_file.empty()) {
-    return connect_wallets(options.wallet).and_then([&](const WalletConnection& connection) {
-      return run_operation({.wallet = options.wallet, .key = options.key, .draft_file = options.draft_file}, connection,
-                           {options.wallet.account_id, operation});
-    });
-  }
+  if (!options.draft_file.empty())
+    return draft_operation({.wallet = options.wallet, .key = options.key, .draft_file = options.draft_file}, operation);
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file));
   const Result<KeySeed> seed = load_wallet_key(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
@@ -45,9 +41,7 @@ Result<CommandOutput> run_key_operation(KeyCommandOptions options, const Operati
   return CommandOutput{.json = std::move(summary)};
 }
 
-Result<CommandOutput> run_enabling(const WalletOptions& options) {
-  const Result<KeySeed> seed = load_wallet_key(options);
-  PROOFLEDGER_RETURN_IF_ERROR(seed);
+Result<CommandOutput> run_enabling(const WalletOptions& options, const std::filesystem::path& draft_file) {
   const Result<WalletSession> session = open_wallet(options);
   PROOFLEDGER_RETURN_IF_ERROR(session);
   CommandOutput output{.json = {{"wallet", options.account_id}, {"mode", "ids"}, {"outcome", "unchanged"}}};
@@ -57,6 +51,11 @@ Result<CommandOutput> run_enabling(const WalletOptions& options) {
     return make_error("import_required", "the import of wallet {} is unfinished; repeat \"wallet import\"",
                       options.account_id);
   }
+  if (!draft_file.empty()) return draft_operation({.wallet = options, .draft_file = draft_file}, EnableIds());
+  const Result<KeySeed> seed = load_wallet_key(options);
+  PROOFLEDGER_RETURN_IF_ERROR(seed);
+  PROOFLEDGER_RETURN_IF_ERROR(
+      check_payments_resumed(*session->client, "the new mode. Write it with --draft, for \"transaction approve\""));
   const PaymentResult result = Payer(*session->client, options.account_id, {*seed})
                                    .send_payment({.id = enable_ids_id, .operation = EnableIds()});
   if (result.error) return tl::unexpected(*result.error);
@@ -88,17 +87,16 @@ void add_payment_key_commands(CommandLine& command_line, CLI::App& wallet_group)
       ->required()
       ->transform(make_decimal_range(0, attempt_max))
       ->type_name("N");
-  add_key_command(command_line, wallet_group, "cancel", "Make sure that an idempotency key never pays", options,
-                  CancelId())
-      .add_option("--draft", options->draft_file, "Send nothing, and write a file for the wallet's signers")
-      ->excludes("--receipt")
-      ->type_name("FILE");
+  CLI::App& cancellation = add_key_command(command_line, wallet_group, "cancel",
+                                           "Make sure that an idempotency key never pays", options, CancelId());
+  add_draft_option(cancellation, options->draft_file, "a file for the wallet's signers")->excludes("--receipt");
   CLI::App& enabling = command_line.add_command(
       wallet_group, "enable-ids",
       "Let a wallet of an earlier version use idempotency keys, if nothing that it paid can be sent again with one",
-      [options] { return run_enabling(options->wallet); });
+      [options] { return run_enabling(options->wallet, options->draft_file); });
   add_wallet_options(enabling, options->wallet);
   add_signing_options(enabling, options->wallet);
+  add_draft_option(enabling, options->draft_file, "a file for the approval of governance");
 }
 
 }  // namespace proofledger

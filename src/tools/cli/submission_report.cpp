@@ -136,7 +136,8 @@ CommandOutput report_submission(const SubmissionRequest& request, Client& client
 }
 
 CommandOutput report_payment(const SubmissionRequest& request, Client& client, const PaymentResult& result) {
-  const std::string& key = request.idempotency_key.value();
+  // A change of the mode has a reserved id, and no key.
+  const std::string key = request.idempotency_key.value_or("");
   // The attempt is refused before it is signed, so `result` has no submission.
   if (result.error && result.error->code == "attempt_not_open")
     return make_failure({{"status", "rejected"}, {"idempotency_key", key}}, *result.error);
@@ -157,7 +158,9 @@ CommandOutput report_payment(const SubmissionRequest& request, Client& client, c
     failure = {ErrorCode::from_name(get_payment_outcome(result)),
                request.failure_message + describe_next_attempt(result)};
   }
-  return report_receipt(request, client, result.receipt, summarize_payment(key, result), failure);
+  boost::json::object summary = summarize_payment(key, result);
+  if (!request.idempotency_key) summary.erase("idempotency_key");
+  return report_receipt(request, client, result.receipt, std::move(summary), failure);
 }
 
 Result<CommandOutput> report_earlier_result(SubmissionRequest request, const WalletConnection& connection,

@@ -44,9 +44,10 @@ Status remove_foreign_signatures(TransactionDraft& draft, const WalletConnection
   return {};
 }
 
-/// A counterparty must not pass off a change of signers, a recovery or a cancellation as a payment.
+/// A counterparty must not pass off a change of signers, a recovery, a cancellation or a mode change as a payment.
 bool needs_kind_option(const Transaction& transaction) {
   return find_controlled_account(transaction) || find_kind<CancelId>(transaction.operation) != nullptr ||
+         find_kind<CancelNonces>(transaction.operation) != nullptr || find_mode_change_attempt(transaction.operation) ||
          find_kind<EnableEntryCount>(transaction.operation) != nullptr;
 }
 
@@ -142,7 +143,7 @@ Status apply_signer_key(const DraftOptions& options, const WalletConnection* con
   const bool is_sender = account_id == draft.transaction.sender;
   KeyOptions key = options.key;
   if (is_sender) key.idempotency_key = draft.idempotency_key;
-  std::optional<PaymentAttempt> payment;
+  std::optional<PaymentAttempt> payment = find_mode_change_attempt(draft.transaction.operation);
   if (key.idempotency_key) {
     const Result<PaymentAttempt> attempt = choose_signer_attempt(options, connection, draft, key);
     PROOFLEDGER_RETURN_IF_ERROR(attempt);
@@ -249,6 +250,7 @@ Result<CommandOutput> submit_draft(const SubmissionRequest& request, Client& cli
   PaymentResult payment;
   if (transaction.payment) {
     payment = Payer(client, transaction.sender).submit_transaction(transaction, request.idempotency_key.value_or(""));
+    if (payment.error && !request.idempotency_key) return tl::unexpected(*payment.error);
     if (!payment.error || payment.error->code == "possible_duplicate") return report_payment(request, client, payment);
   } else {
     const Result<SubmissionResult> result =

@@ -115,7 +115,7 @@ Result<CommandOutput> review_transaction(const TransactionDraft& draft, const Wa
   const Transaction& transaction = draft.transaction;
   CommandOutput output{.json = {{"digest", format_hex(draft.compute_digest())}, {"sender", transaction.sender}}};
   if (transaction.payment) {
-    output.json["idempotency_key"] = draft.idempotency_key.value();
+    if (draft.idempotency_key) output.json["idempotency_key"] = *draft.idempotency_key;
     output.json["attempt"] = transaction.payment->attempt;
   } else {
     output.json["nonce"] = std::to_string(transaction.nonce);

@@ -35,6 +35,7 @@ struct StatusOptions {
 struct CancellationOptions {
   WalletOptions wallet;
   NonceRange nonces;
+  std::filesystem::path draft_file;
 };
 
 Result<PublicKey> load_owner_key(const OpeningOptions& options) {
@@ -208,8 +209,16 @@ Result<CommandOutput> run_cancellation(const CancellationOptions& options) {
     return make_error(usage_error_code, "the nonces {} to {} are reserved for the payout log", payout_log_nonces.first,
                       payout_log_nonces.last);
   }
+  if (!options.draft_file.empty()) {
+    return draft_operation({.wallet = options.wallet, .nonce = nonces.first, .draft_file = options.draft_file},
+                           CancelNonces{nonces.last});
+  }
   Result<WalletSession> session = open_signing_wallet(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(session);
+  if (nonces.first != nonces.last) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_payments_resumed(
+        *session->client, "a range. Cancel each nonce alone, or write a --draft for \"transaction approve\""));
+  }
   return session->wallet.cancel_nonces(nonces).map(
       [](uint64_t cancelled_count) { return CommandOutput{.json = {{"cancelled_nonce_count", cancelled_count}}}; });
 }
@@ -258,6 +267,7 @@ void add_cancellation_command(CommandLine& command_line, CLI::App& group) {
   add_signing_options(command, options->wallet);
   add_nonce_option(command, "--first", options->nonces.first, "The first nonce").required();
   add_nonce_option(command, "--last", options->nonces.last, "The last nonce, inclusive").required();
+  add_draft_option(command, options->draft_file, "a file for the approval of governance; no nonce may be used");
 }
 
 }  // namespace

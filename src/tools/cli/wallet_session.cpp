@@ -112,6 +112,14 @@ Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned
   return session;
 }
 
+Status check_payments_resumed(Client& client, std::string_view instructions) {
+  const Result<RegistryAnswer> answer = client.prove_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  if (!answer->proof.registry.are_payments_suspended()) return {};
+  return make_error("payments_suspended", "payments are suspended after a restore, so governance must approve {}",
+                    instructions);
+}
+
 Status check_opening_role(AccountId account_id, const Account& account, const Registry& registry) {
   if (!account.is_registrar) return make_error("not_registrar", "wallet {} is not a registrar", account_id);
   if (!registry.are_openings_suspended()) return {};

@@ -57,6 +57,9 @@ Result<WalletSession> open_wallet(const WalletOptions& options, const std::optio
 /// Also loads the key, and checks that it is the account's.
 Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned network_thread_count = 0);
 
+/// Fails with "payments_suspended" and `instructions` while the command's operation needs the approval of governance.
+Status check_payments_resumed(Client& client, std::string_view instructions);
+
 /// Fails with the outcome that an opening by this wallet would have.
 Status check_opening_role(AccountId account_id, const Account& account, const Registry& registry);
 
