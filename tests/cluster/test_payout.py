@@ -187,6 +187,17 @@ class PayoutTest(PayoutTestCase):
         self.assert_error(self.run_payout(rows, 1, count=2, total="1.50"), "control_mismatch", "3 rows")
         self.assert_paid_exactly([])
 
+    def test_control_values_of_a_misread_file_do_not_confirm_it(self):
+        header = "id,recipient,amount,reference\n"
+        for text, total, code in [
+            (f"{header}a,{ADDRESS},1,250\nb,{ADDRESS},2\nc,{ADDRESS},4\n", "7", "csv_invalid"),
+            (f"{header}a,{ADDRESS},1\nb,{ADDRESS},2\nTotal 2027,{ADDRESS},3\n", "6", "address_invalid"),
+            (f"Amounts in USD 10\n{header}a,{ADDRESS},1\nb,{ADDRESS},2\nc,{ADDRESS},4\n", "7", "currency_mismatch"),
+        ]:
+            with self.subTest(code):
+                self.assert_error(self.run_text(text, 3, total, 1), code)
+        self.assert_paid_exactly([])
+
     def test_transfer_and_row_with_one_key_are_one_payment(self):
         rows = [Row("a", 1, 100, "INV-1"), Row("b", 2, 200), Row("c", 3, 300)]
         for row in rows[:2]:

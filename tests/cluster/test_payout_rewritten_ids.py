@@ -31,9 +31,26 @@ class RewrittenIdTest(PayoutTestCase):
         self.assertEqual(debit, 200)
 
     def test_date_that_became_a_formatted_serial_number_is_not_paid_again(self):
-        debit = self.pay_both_rows("2027-01-31,1042", '"46,418",1042')
-        with expect_known_failure("a serial number with separators is not compared with its date"):
-            self.assertEqual(debit, 100)
+        debit = self.pay_both_rows(*(f'"{date}",1042' for date in (
+            "2027-01-31", "46,418", "46.418,00", "46418,00", "46 418", "$46,418.00", "46418.4375", "44956", "44,956")))
+        self.assertEqual(debit, 100)
+
+    def test_serial_number_that_became_a_date_is_not_paid_again(self):
+        debit = self.pay_both_rows("46418,1", "2027-01-31,1", "44956,2", "2027-01-31,2", "46419,3", "2027-02,3")
+        self.assertEqual(debit, 300)
+
+    def test_fields_that_gained_separators_are_not_paid_again(self):
+        debit = self.pay_both_rows("2025-12-09,1042", '2025-12-09,"1,042"', '"46,000","1,042"', "46.000,1.042")
+        self.assertEqual(debit, 100)
+
+    def test_number_that_lost_its_separators_or_became_a_month_is_not_paid_again(self):
+        for id_fields in ('2027-01,"1,042"', "2027-01,1042"), ("46418,7", "2027-01,7"):
+            earlier_debit = DEFAULT_BALANCE - self.cluster.export_balances()[self.sender]
+            for path in self.get_path("").glob(f"salaries-{self.sender}-*.results"):
+                path.unlink()
+            debit = self.pay_both_rows(*id_fields) - earlier_debit
+            with expect_known_failure("a look-up covers no formatted number, and only the first day of a month"):
+                self.assertEqual(debit, 100)
 
     def test_number_in_the_range_of_serial_numbers_is_paid(self):
         self.assertEqual(self.pay_both_rows("2027-01-31,1042", "46417,1042", "46418,1043"), 300)

@@ -266,6 +266,20 @@ TEST_F(PayoutFileTest, NumberInThePositionOfAUnitIsRefused) {
   EXPECT_EQ(read_rows("Payroll in March 2027\n" + table + "Total in USD,,5", 1, 500), "a>2:500");
 }
 
+TEST_F(PayoutFileTest, NumberThatIsNoDateOrTotalIsRefused) {
+  const std::string table = "id,recipient,amount\na,2,5\n";
+  for (const char* text : {"Amounts in USD 10", "Amounts in USD 50", "Amounts in USD,,10", "USD 10", "USD/10", "10 USD",
+                           "USD,,,0.1", "Amounts (1/10)", "Total amounts in USD 10", "January 2027 amounts in $10"}) {
+    for (const std::string& file : {text + ("\n" + table), table + text})
+      EXPECT_THAT(read_rows(file, 1, 500), StartsWith("error currency_mismatch")) << file;
+  }
+  for (const char* text : {"Payroll in USD 2027-01-10", "Payroll 10.01.2027 (USD)", "Payments 1/10/27 10:30",
+                           "Payroll 10 January 2027 in USD", "\"Salaries for January 10, 2027\"", "Total: USD 10",
+                           "Total in USD,,10", "Currency,USD,Total,5.00"})
+    EXPECT_EQ(read_rows(fmt::format("{}\n{}", text, table), 1, 500), "a>2:500") << text;
+  EXPECT_EQ(read_rows(table + "Payroll January,,$5.00", 1, 500), "a>2:500");
+}
+
 TEST_F(PayoutFileTest, IgnoredTextAcknowledgesOnlyItsOwnLine) {
   const std::string table = "id,recipient,amount\na,2,5\n";
   for (const std::string text :
@@ -314,6 +328,17 @@ TEST_F(PayoutFileTest, RefusesASplitAmountThatLengthensItsRow) {
   EXPECT_EQ(read_rows(header + "a,7,12.00,50,\nb,7,1,January,", 2, 1300), "a>7:1200 b>7:100");
 }
 
+TEST_F(PayoutFileTest, RefusesASplitAmountThatFillsAnOmittedColumn) {
+  const std::string header = "id,recipient,amount,reference\n";
+  for (const char* rows : {"a,7,1,250\nb,8,5", "b,8,5\na,7,1,250", "a,7,1,50\nb,8,5", "a,7,1,250.00\nb,8,5,100.50"})
+    EXPECT_THAT(read_rows(header + rows, 2, 600), HasSubstr("may be one amount")) << rows;
+  EXPECT_THAT(read_rows("id,recipient,amount,reference,currency\na,7,1,250", 1, 100), HasSubstr("may be one amount"));
+  for (const char* rows : {"a,7,1.00,250\nb,8,5", "a,7,1,250\nb,8,5,", "a,7,1,1002\nb,8,5"})
+    EXPECT_EQ(read_rows(header + rows, 2, 600), "a>7:100 b>8:500") << rows;
+  profile.ignored_columns = {"gross"};
+  EXPECT_EQ(read_rows("id,recipient,amount,gross\na,7,800,950.00", 1, 80000), "a>7:80000");
+}
+
 TEST_F(PayoutFileTest, ReferenceThatResemblesAHeaderIsText) {
   const auto file =
       read_file("id,recipient,amount,reference\na,2,1,|id|recipient|amount|sender|attempt|outcome|", 1, 100);
@@ -338,11 +363,40 @@ TEST_F(PayoutFileTest, SubtotalsAreRefusedDespiteControlValuesThatIncludeThem) {
   EXPECT_TRUE(read_file("id,recipient,amount\nAna,2,1\nBob,3,1\nEve,4,2\nI-1,5,7\nbonus,5,7", 5, 1800));
 }
 
+TEST_F(PayoutFileTest, EveryRowThatMayBeASubtotalIsListed) {
+  const std::vector<std::tuple<std::string, Amount, std::vector<uint64_t>>> cases{
+      {"a,2,5\nb,3,6\nTotal 2027,8,11", 2200, {4}},
+      {"a1,2,5\nb1,3,6\nTotal 2027,8,11\nc1,4,1", 2300, {4}},
+      {"Invoice 1,2,5\nInvoice 2,3,6\nSum,8,11\nInvoice 3,4,1", 2300, {4}},
+      {"Sales,8,11\na1,2,5\nb1,3,6\nc1,4,1", 2300, {2}},
+      {"c1,4,1\na1,2,5\nb1,3,6\nSales,8,11", 2300, {5}},
+      {"a1,2,5\nSales,8,5\nb1,3,6\nLegal,9,6", 2200, {3, 5}},
+      {"Sales,8,5\na1,2,5\nLegal,9,7\nb1,3,6\nc1,4,1", 2400, {2, 4}},
+      {"a1,42,5\nb1,42,6\nTotal,pl-0000000042-1135,11", 2200, {4}},
+      {"Total,pl-0000000042-1135,11\na1,42,5\nb1,3,6", 2200, {2}},
+      {"a1,42,5\nbonus,pl-0000000042-1135,11\nb1,42,6", 2200, {}},
+      {"al9,2,5\nbob,3,5\ncy7,4,5\neve,5,5", 2000, {}},
+      {"I-1,2,5\nI-2,3,5\nI-3,4,10\nI-4,5,20", 4000, {}},
+  };
+  for (const auto& [rows, total, expected_line_numbers] : cases) {
+    const auto row_count = static_cast<uint32_t>(std::ranges::count(rows, '\n') + 1);
+    EXPECT_EQ(read_file("id,recipient,amount\n" + rows, row_count, total).has_value(), expected_line_numbers.empty())
+        << rows;
+    std::vector<uint64_t> line_numbers;
+    line_numbers.reserve(row_errors.size());
+    for (const auto& [line_number, code] : row_errors) line_numbers.push_back(line_number);
+    EXPECT_EQ(line_numbers, expected_line_numbers) << rows;
+  }
+}
+
+// Each of these is also a file of intended payments; see journal/bugs/payouts/misread-under-own-control-values.md.
 TEST_F(PayoutFileTest, MisreadFileIsRefusedDespiteControlValuesFromTheSameReading) {
-  for (const auto& [text, row_count, total] : {std::tuple("id,recipient,amount,reference\na,7,1,250", 1, 100),
-                                               {"id,recipient,amount\na,2,5\nb,3,6\nTotal 2027,8,11", 3, 2200},
-                                               {"id,recipient,amount\nSales,8,11\na1,2,5\nb1,3,6\nc1,4,1", 4, 2300},
-                                               {"id,recipient,amount\na1,2,5\nSales,8,5\nb1,3,6", 3, 1600}}) {
+  for (const auto& [text, row_count, total] :
+       {std::tuple("id,recipient,amount,reference\na,7,1,250", 1, 100),
+        {"id,recipient,amount\na1,2,5\nb1,3,6\nSUM-3,8,11", 3, 2200},
+        {"id,recipient,amount\na,2,5\nb,3,6\nTotal,pl-0000000042-1135,11", 3, 2200},
+        {"id,recipient,amount\nAna,2,5\nBob,3,6\nSales,8,11\nEve,4,1", 4, 2300},
+        {"id,recipient,amount\na1,2,5\nSales,8,5\nb1,3,6", 3, 1600}}) {
     const bool is_accepted = read_file(text, row_count, total).has_value();
     expect_known_failure("control values from a misread file confirm the misreading",
                          [&] { EXPECT_FALSE(is_accepted); });

@@ -8,7 +8,6 @@
 #include "payout/payout_file.hpp"
 #include "payout/row_numbering.hpp"
 #include "support/corporate_files.hpp"
-#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "xml/xml_reader.hpp"
 
@@ -238,7 +237,8 @@ TEST_F(WorkbookTest, ChoosesTheOneVisibleSheetWithTheHeader) {
 TEST_F(WorkbookTest, NumberedCopyIsCsv) {
   write_zip_file(path, make_workbook(make_row({make_text_cell("recipient"), make_text_cell("amount")}) +
                                      make_row({make_number_cell("7"), make_number_cell("0.1")})));
-  EXPECT_EQ(add_row_ids(path, {}, "a-").value(), "id,recipient,amount\na-1,7,0.1\n");
+  EXPECT_EQ(add_row_ids(path, {}, "a-").value(),
+            "id,recipient,amount\na-1,7,0.1\nDecimals kept by the spreadsheet: 14\n");
 }
 
 TEST_F(WorkbookTest, NumberedCopyHasNoAmountThatMayBeRounded) {
@@ -248,8 +248,15 @@ TEST_F(WorkbookTest, NumberedCopyHasNoAmountThatMayBeRounded) {
   ASSERT_THAT(read_parts(make_workbook(make_payment(amount))), HasSubstr("may have lost digits"));
   write_zip_file(path, make_workbook(make_row({make_text_cell("recipient"), make_text_cell("amount")}) +
                                      make_row({make_number_cell("7"), amount})));
-  const bool is_copied = add_row_ids(path, {}, "a-").has_value();
-  expect_known_failure("add-ids knows no currency, and assumes three decimals", [&] { EXPECT_FALSE(is_copied); });
+  const std::string copy = add_row_ids(path, {}, "a-").value();
+  std::ofstream(path) << copy;
+  options.has_control_values = true;
+  options.row_count = 1;
+  options.total_amount = 1234567810000000;
+  EXPECT_THAT(read_file(), HasSubstr("line 3: the spreadsheet may have rounded the amounts to 7 decimals"));
+  options.currency.decimal_count = 7;
+  options.total_amount /= 10;
+  EXPECT_EQ(read_file(), "2:a-1>7:123456781000000:");
 }
 
 TEST_F(WorkbookTest, BoundsWhatAFileExpandsTo) {

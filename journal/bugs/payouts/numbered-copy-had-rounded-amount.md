@@ -7,7 +7,7 @@
 **Cause.** The precision is checked only for numbers, with the currency's decimals. The copy has only texts, and `add-ids` knows no currency.
 
 **Fix.** `add-ids` refuses a numeric amount with 15 digits, or with over 12 before the point. That covers every case that a payout refuses for a currency of up to three decimals.
-With more decimals, a rounding that ends in zeros can pass, and only `--total` exposes it.
+With more decimals, a rounding that ends in zeros passed until a [later fix](numbered-copy-lost-its-precision.md).
 
 **Cost.** An exact amount from 10^12 must be entered as text.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_date_that_became_a_serial_number_is_not_paid_again`, an expected failure before, and `test_number_in_the_range_of_serial_numbers_is_paid`.
 
-**Cost.** One more look-up, rarely two, for each such number of an unpaid row. The reverse edit is not checked, because that would double the look-ups of every dated id. Any other edit of an id still needs the results file.
+**Cost.** One more look-up, rarely two, for each such number of an unpaid row. The reverse edit, and formatted numbers, were [added later](reformatted-id-paid-again.md). Any other edit of an id still needs the results file.

@@ -10,4 +10,4 @@
 
 **Test.** `SubtotalsAreRefusedDespiteControlValuesThatIncludeThem`.
 
-**What remains.** A total passes if its label has a digit or its recipient is an address, and so does a subtotal among rows whose ids are all words. Each equals an ordinary row.
+**What remains.** A total passes if its label has a digit or its recipient is an address, and so does a subtotal among rows whose ids are all words. Each equals an ordinary row. A [later fix](misread-under-own-control-values.md) narrowed this.

@@ -211,7 +211,14 @@ class TableReader {
                               .and_then([&] { return sheet_row == nullptr ? Status() : check_cells(*sheet_row); })
                               .and_then([&] { return on_row_({line_number, selected_fields_}); });
     if (!status) errors_.add_error(line_number, status.error());
+    if (status && sheet_row == nullptr) record_possible_split(fields, line_number);
     return {};
+  }
+
+  /// Follows the last record. If rows may omit columns, a split amount need not make its row longer than the header.
+  void report_possible_splits() {
+    if (!has_short_row_) return;
+    for (const RowError& split : possible_splits_) errors_.add_error(split.line_number, split.error);
   }
 
   /// Follows the last record, and reports the first cell of `range` that a row reads.
@@ -389,6 +396,23 @@ class TableReader {
         quote_field(fields[index] + ',' + fields[index + 1]));
   }
 
+  void record_possible_split(const CsvFields& fields, uint64_t line_number) {
+    if (delimiter_ != ',' || !format_.amount_index || !format_.controlled_key_index) return;
+    has_short_row_ |= fields.size() < header_.size();
+    const size_t index = field_indexes_[*format_.amount_index];
+    if (index + 1 >= fields.size() || !is_split_number(fields[index], fields[index + 1])) return;
+    // A column of other amounts may have 250.00, but a reference hardly does.
+    const bool has_cents = fields[index + 1].size() == 6 && fields[index + 1][3] == '.' &&
+                           std::ranges::count(field_indexes_, index + 1) != 0;
+    if (!has_cents && possible_splits_.size() == RowErrors::listed_count_max) return;
+    Error error{"csv_invalid",
+                fmt::format("{} may be one amount, in a row that omits a column; if so, it needs quotation marks, and "
+                            "otherwise write the amount as {}.00",
+                            quote_field(fields[index] + ',' + fields[index + 1]), escape_field(fields[index]))};
+    if (has_cents) return errors_.add_error(line_number, error);
+    possible_splits_.push_back({line_number, std::move(error)});
+  }
+
   const CsvFormat& format_;
   char delimiter_;
   RowErrors& errors_;
@@ -403,6 +427,8 @@ class TableReader {
   std::vector<std::string_view> selected_fields_;
   std::string marked_amount_;
   uint64_t row_count_ = 0;
+  bool has_short_row_ = false;
+  std::vector<RowError> possible_splits_;
   // Of a workbook's records below the header.
   std::vector<uint32_t> row_numbers_;
   std::vector<uint32_t> skipped_row_numbers_;
@@ -446,6 +472,7 @@ Status read_text_table(const CsvFormat& format, RowErrors& errors, const CsvRowH
   };
   PROOFLEDGER_RETURN_IF_ERROR(stream_text_file(errors.get_path(), parse_block, format.encoding));
   PROOFLEDGER_RETURN_IF_ERROR(parser->finish().map_error(add_current_position));
+  reader->report_possible_splits();
   // The end of the first block may have truncated a name to a required one.
   return reader->has_header() ? Status() : tl::unexpected(describe_missing_header(format, {}));
 }

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <ranges>
 
 #include "csv/file_kind.hpp"
 #include "csv/spreadsheet_row.hpp"
@@ -9,7 +10,9 @@
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
 #include "payout/row_key.hpp"
+#include "payout/row_numbering.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "payout/totals_check.hpp"
 #include "payout/unit_check.hpp"
 #include "wallet/reference.hpp"
 
@@ -106,11 +109,6 @@ bool is_address(std::string_view field) {
   return field.starts_with("pl-") || boost::istarts_with(field, "pl-", std::locale::classic());
 }
 
-/// Returns true for a field such as "Sum" or "Total", in any language.
-bool may_be_label(std::string_view field) {
-  return field.size() >= 3 && !may_be_wallet(field);
-}
-
 /// Rows whose fields are not parsed yet.
 struct RawChunk {
   std::vector<uint64_t> line_numbers;
@@ -125,8 +123,8 @@ struct ParsedChunk {
   RowChunk rows;
   std::vector<RowError> errors;
   DecimalSurvey survey;
-  /// Of the rows whose id is a word, and whose recipient has no checksum.
-  std::vector<uint64_t> label_line_numbers;
+  /// One for each row.
+  std::vector<RowLabel> labels;
 };
 
 /// The part of the work on a chunk that does not depend on other chunks. Thread-safe.
@@ -166,9 +164,8 @@ class RowParser {
       if (!status) chunk.errors.push_back({line_number, status.error()});
     }
     const auto key_fields = fields.subspan(PayoutLayout::first_key_index, layout_.key_template.get_columns().size());
-    if (layout_.message_columns.empty() && std::ranges::any_of(key_fields, may_be_label) &&
-        !is_address(fields[PayoutLayout::recipient_index]))
-      chunk.label_line_numbers.push_back(line_number);
+    chunk.labels.push_back({std::ranges::max(key_fields | std::views::transform(classify_label)),
+                            is_address(fields[PayoutLayout::recipient_index])});
   }
 
   Status parse_key(std::span<const std::string_view> fields, PayoutRow& row) const {
@@ -244,9 +241,9 @@ class PayoutFileReader {
     if (!separator)
       return make_error(separator.error().code, "{} {}", errors_.get_path().string(), separator.error().message);
     PROOFLEDGER_RETURN_IF_ERROR(check_control_values(*separator));
-    for (const auto& [message, line_number] : unit_errors_)
-      errors_.add_error(line_number, {"currency_mismatch", message});
-    report_totals_row();
+    for (const auto& [message, error] : unit_errors_) errors_.add_error(error.line_number, error.error);
+    if (options_.has_control_values && !file_.message)
+      report_totals_rows(file_.rows, labels_, options_.total_amount, errors_);
     return errors_.get_status().map([&] { return std::move(file_); });
   }
 
@@ -309,34 +306,13 @@ class PayoutFileReader {
           header_.begin();
     }
     if (is_delimiter_declaration(record.fields)) return;
-    const Status status = std::ranges::equal(record.fields, header_)
-                              ? unit_check_.check_fields(amount_name)
-                              : unit_check_.check_fields(record.fields, amount_column_index_);
-    if (!status) unit_errors_.try_emplace(status.error().message, record.line_number);
-  }
-
-  /// A spreadsheet's totals row can have a label as its id, and a sum or a count as its recipient.
-  void report_totals_row() {
-    if (!options_.has_control_values || label_line_numbers_.empty() || file_.index.get_row_count() < 3) return;
-    // Of the rows since the last one with a label.
-    Amount group_amount = 0;
-    uint32_t group_row_count = 0;
-    file_.rows.visit_rows([&](const PayoutRow& row) {
-      if (!std::ranges::binary_search(label_line_numbers_, row.line_number)) {
-        group_amount += row.amount;
-        ++group_row_count;
-        return;
-      }
-      const bool is_subtotal = group_row_count >= 2 && row.amount == group_amount;
-      group_amount = 0;
-      group_row_count = 0;
-      if (!is_subtotal && row.amount != options_.total_amount - row.amount) return;
-      errors_.add_error(
-          row.line_number,
-          {"address_invalid", fmt::format("id {:?} has the sum of other rows, so it may be a total; delete the row, or "
-                                          "if it is a payment, write its recipient as {}",
-                                          row.key, format_address(row.recipient))});
-    });
+    const Status status = [&] {
+      if (const std::optional<size_t> count = parse_precision_line(record.fields))
+        return check_precision(*count, options_.currency);
+      return std::ranges::equal(record.fields, header_) ? unit_check_.check_fields(amount_name)
+                                                        : unit_check_.check_fields(record.fields, amount_column_index_);
+    }();
+    if (!status) unit_errors_.try_emplace(status.error().message, RowError{record.line_number, status.error()});
   }
 
   void add_skipped_line(uint64_t line_number) {
@@ -371,7 +347,7 @@ class PayoutFileReader {
           std::ranges::any_of(row.reference_text, [](uint8_t byte) { return byte > 0x7F; });
     }
     survey_.merge_from(chunk.survey);
-    std::ranges::copy(chunk.label_line_numbers, std::back_inserter(label_line_numbers_));
+    std::ranges::copy(chunk.labels, std::back_inserter(labels_));
     file_.rows.append_chunk(chunk.rows);
   }
 
@@ -420,11 +396,10 @@ class PayoutFileReader {
   std::vector<uint64_t> skipped_lines_;
   CsvFields header_;
   std::optional<size_t> amount_column_index_;
-  UnitCheck unit_check_{options_.currency, options_.profile.ignored_texts};
-  /// The first line number of each message.
-  std::map<std::string, uint64_t> unit_errors_;
-  /// See ParsedChunk.
-  std::vector<uint64_t> label_line_numbers_;
+  UnitCheck unit_check_{options_.currency, options_.total_amount, options_.profile.ignored_texts};
+  /// The first error with each message.
+  std::map<std::string, RowError> unit_errors_;
+  std::vector<RowLabel> labels_;
   OrderedPipeline<ParsedChunk> pipeline_{[this](const ParsedChunk& chunk) { add_chunk(chunk); }};
 };
 

@@ -5,7 +5,7 @@
 #include "payout/ordered_pipeline.hpp"
 #include "payout/payout.hpp"
 #include "payout/payout_results.hpp"
-#include "payout/row_key.hpp"
+#include "payout/rewritten_key.hpp"
 #include "payout/row_payment.hpp"
 #include "wallet/reference.hpp"
 
@@ -110,38 +110,46 @@ class PayoutPlanner {
       if (row.result.status == RowStatus::conflict || row.result.outcome == Outcome::aborted)
         chunk.changed_rows[row.id] = {has_failed, describe_operation(result, file_.options.currency)};
     }
-    PROOFLEDGER_RETURN_IF_ERROR(check_serial_dates(chunk));
+    PROOFLEDGER_RETURN_IF_ERROR(check_earlier_keys(chunk));
     if (!has_used_id) chunk.rows.clear();
     return chunk;
   }
 
-  /// A field such as 46418 is a valid number, so only the ledger can tell that its row was paid with a date there.
-  Status check_serial_dates(CheckedChunk& chunk) const {
-    // A spreadsheet rewrites only whole fields, and a number is a whole field only in a template.
-    if (file_.message || file_.options.profile.id_template.empty()) return {};
-    std::vector<KeyedPayment> payments;
-    std::vector<std::pair<const PayoutRow*, std::string>> candidates;
+  /// Refuses each unpaid row that may have been paid before a spreadsheet rewrote a field of its id.
+  Status check_earlier_keys(CheckedChunk& chunk) const {
+    if (file_.message) return {};
+    const Result<KeyTemplate> key_template = KeyTemplate::choose_template(file_.options.profile.id_template, "id");
+    PROOFLEDGER_RETURN_IF_ERROR(key_template);
+    // Sorted, so that the ids of one page are adjacent.
+    std::map<PaymentId, std::pair<const PayoutRow*, std::string>> candidates;
     for (const PayoutRow& row : chunk.rows) {
       if (row.result.status != RowStatus::unknown) continue;
-      for (std::string& key : list_keys_with_dates(row.key)) {
+      Result<std::vector<std::string>> keys = list_earlier_keys(*key_template, row.key);
+      if (!keys) {
+        chunk.row_errors.push_back({row.line_number, keys.error()});
+        continue;
+      }
+      for (std::string& key : *keys) {
         const Result<PaymentId> id = derive_payment_id(file_.options.chain_id, file_.options.sender, key);
         // A file with both ids has two obligations.
-        if (!id || file_.index.find_row(*id)) continue;
-        payments.push_back({.id = *id, .operation = CancelId{}});
-        candidates.emplace_back(&row, std::move(key));
+        if (id && !file_.index.find_row(*id)) candidates.try_emplace(*id, &row, std::move(key));
       }
     }
+    std::vector<KeyedPayment> payments;
+    payments.reserve(candidates.size());
+    for (const auto& [id, candidate] : candidates) payments.push_back({.id = id, .operation = CancelId{}});
     if (payments.empty()) return {};
     const Result<std::vector<PaymentResult>> results = look_up_(payments);
     PROOFLEDGER_RETURN_IF_ERROR(results);
     for (size_t index = 0; index < payments.size(); ++index) {
       if ((*results)[index].status == PaymentState::unused) continue;
-      const auto& [row, used_key] = candidates[index];
+      const auto& [row, used_key] = candidates.at(payments[index].id);
       chunk.row_errors.push_back(
           {row->line_number,
-           {"id_invalid", fmt::format("id {:?} may be the used id {:?}, whose date a spreadsheet has replaced by a "
-                                      "number; restore the date, or if the row is another obligation, change its id",
-                                      row->key, used_key)}});
+           {"id_invalid",
+            fmt::format("id {:?} may be the used id {:?}, in which a spreadsheet has reformatted a date or "
+                        "number; restore that field, or if the row is another obligation, change its id",
+                        row->key, used_key)}});
     }
     return {};
   }

@@ -67,33 +67,6 @@ Status check_row_key(std::string_view key) {
   return {};
 }
 
-std::vector<std::string> list_keys_with_dates(std::string_view key) {
-  constexpr std::string_view digits = "0123456789";
-  constexpr std::string_view serial_number_min = "42005";
-  constexpr std::string_view serial_number_max = "54788";
-  std::vector<std::string> keys;
-  // Every serial number is a date here, since one change of formats can affect all columns.
-  std::string converted_key(key);
-  size_t converted_count = 0;
-  for (size_t end = key.find_last_of(digits); end != std::string_view::npos;) {
-    const size_t start = key.find_last_not_of(digits, end) + 1;
-    const std::string_view number = key.substr(start, end + 1 - start);
-    if (number.size() == serial_number_min.size() && number >= serial_number_min && number <= serial_number_max) {
-      std::string date;
-      format_cell_number(std::stod(std::string(number)), {NumberFormat::Kind::iso_date},
-                         /*counts_days_from_1904=*/false, date);
-      keys.push_back(std::string(key).replace(start, number.size(), date));
-      if (date.ends_with("-01"))
-        keys.push_back(std::string(key).replace(start, number.size(), date, 0, date.rfind('-')));
-      converted_key.replace(start, number.size(), date);
-      ++converted_count;
-    }
-    end = key.substr(0, start).find_last_of(digits);
-  }
-  if (converted_count > 1) keys.push_back(std::move(converted_key));
-  return keys;
-}
-
 Error make_duplicate_error(const std::string& key, uint64_t first_line_number) {
   return {"id_duplicate", fmt::format("id {:?} is also on line {}", key, first_line_number)};
 }
@@ -135,6 +108,8 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
     if (field.find('+') != std::string_view::npos && is_scientific_number(field))
       return make_field_error("is in scientific notation, which may have lost digits");
     if (is_error_value(field)) return make_field_error("is a spreadsheet's error value");
+    if (!is_from_message && field.ends_with(".000") && field.size() <= 7 && remove_zero_fraction(field) != field)
+      return make_field_error("is ambiguous: its point may mark decimals or thousands; write it without one");
     field = remove_zero_fraction(field);
     // A spreadsheet drops leading zeros, and the file must have the same ids afterwards.
     if (has_only_digits(field)) {
@@ -152,6 +127,18 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
           "any earlier run. If it is no date, keep the id, and read more or less of it from the column with --id");
   }
   return check_row_key(key).map([&] { return std::move(key); });
+}
+
+std::vector<std::string_view> KeyTemplate::split_key(std::string_view key) const {
+  key.remove_prefix(literals_.front().size());
+  key.remove_suffix(literals_.back().size());
+  std::vector<std::string_view> fields;
+  for (size_t index = 1; index < columns_.size(); ++index) {
+    fields.push_back(key.substr(0, key.find(literals_[index])));
+    key.remove_prefix(fields.back().size() + literals_[index].size());
+  }
+  fields.push_back(key);
+  return fields;
 }
 
 }  // namespace proofledger

@@ -9,10 +9,6 @@ namespace proofledger {
 /// Fails with "id_invalid" unless `key` is printable ASCII that a spreadsheet does not rewrite.
 Status check_row_key(std::string_view key);
 
-/// Returns the keys that `key` may have been before a spreadsheet replaced a date by its serial number, such as 46418
-/// for 2027-01-31. It covers the years 2015 to 2049.
-std::vector<std::string> list_keys_with_dates(std::string_view key);
-
 /// Has the code "id_duplicate".
 Error make_duplicate_error(const std::string& key, uint64_t first_line_number);
 
@@ -31,6 +27,8 @@ class KeyTemplate {
   /// `fields` has one field for each of get_columns(). Fails with "id_invalid". `is_from_message` accepts long
   /// numbers and dates, since no spreadsheet rewrites a pain.001.
   Result<std::string> build_key(std::span<const std::string_view> fields, bool is_from_message = false) const;
+  /// Returns the parts of `key`, a result of build_key(), that came from the columns.
+  std::vector<std::string_view> split_key(std::string_view key) const;
 
  private:
   KeyTemplate(CsvFields columns, CsvFields literals) : columns_(std::move(columns)), literals_(std::move(literals)) {}

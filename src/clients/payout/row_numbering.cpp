@@ -4,9 +4,12 @@
 #include "payout/localized_date.hpp"
 #include "payout/payout_file.hpp"
 #include "payout/row_key.hpp"
+#include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 namespace {
+
+constexpr std::string_view precision_line_prefix = "Decimals kept by the spreadsheet: ";
 
 /// The copy must pay what the original states, so only the text of a workbook that would become a formula changes.
 void append_fields(std::string& output, const CsvRecord& record) {
@@ -25,14 +28,19 @@ void append_fields(std::string& output, const CsvRecord& record) {
 }
 
 /// A payout refuses a number whose digits and the currency's decimals exceed a spreadsheet's precision. The copy has
-/// only texts and no currency is known, so a number needs one spare digit, and room for three decimals.
-Status check_amount_precision(std::string_view field) {
+/// only texts and no currency is known, so a number needs one spare digit, and room for three decimals. Lowers
+/// `exact_decimal_count` to the room that it has.
+Status check_amount_precision(std::string_view field, std::optional<size_t>& exact_decimal_count) {
   constexpr size_t decimal_count_min = 3;
   if (!field.starts_with(numeric_cell_marker)) return {};
   const std::string_view number = field.substr(1, field.find(' ') - 1);
   const size_t integer_digit_count = std::min(number.find('.'), number.size());
   const size_t digit_count = number.size() - std::ranges::count(number, '.');
-  if (std::max(digit_count + 1, integer_digit_count + decimal_count_min) <= spreadsheet_digit_count) return {};
+  if (std::max(digit_count + 1, integer_digit_count + decimal_count_min) <= spreadsheet_digit_count) {
+    exact_decimal_count =
+        std::min(exact_decimal_count.value_or(SIZE_MAX), spreadsheet_digit_count - integer_digit_count);
+    return {};
+  }
   return make_error("xlsx_invalid", "the spreadsheet may have rounded the amount {} to {} digits; enter it as text",
                     quote_field(number), spreadsheet_digit_count);
 }
@@ -79,18 +87,37 @@ Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutP
     append_fields(output, record);
   };
   std::string first_date_key;
+  std::optional<size_t> exact_decimal_count;
   const auto insert_id = [&](const CsvRow& row) {
     const std::string key = prefix + std::to_string(++row_count);
     if (first_date_key.empty() && is_localized_date(key)) first_date_key = key;
     output.insert(record_offset, key);
-    return check_amount_precision(row.fields[1]);
+    return check_amount_precision(row.fields[1], exact_decimal_count);
   };
   RowErrors errors(path, RowErrors::listed_count_max);
   PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(format, errors, insert_id, copy_record));
   if (has_id_column) return make_error("id_invalid", "{} already has the column \"id\"", path.string());
   if (!first_date_key.empty())
     return make_error("usage_invalid", "--prefix gives the id {:?}, which a payout refuses as a date", first_date_key);
+  if (exact_decimal_count) output += fmt::format("{}{}\n", precision_line_prefix, *exact_decimal_count);
   return errors.get_status().map([&] { return std::move(output); });
+}
+
+std::optional<size_t> parse_precision_line(std::span<const std::string> fields) {
+  if (!fields.front().starts_with(precision_line_prefix) ||
+      !std::ranges::all_of(fields.subspan(1), &std::string::empty))
+    return std::nullopt;
+  const Result<uint64_t> count = parse_csv_integer(
+      "count", std::string_view(fields.front()).substr(precision_line_prefix.size()), spreadsheet_digit_count);
+  return count ? std::optional<size_t>(*count) : std::nullopt;
+}
+
+Status check_precision(size_t exact_decimal_count, const Currency& currency) {
+  if (currency.decimal_count <= exact_decimal_count) return {};
+  return make_error("amount_invalid",
+                    "the spreadsheet may have rounded the amounts to {} decimals, but {} has {}; compare them with "
+                    "their source, and then delete this line",
+                    exact_decimal_count, get_currency_code(currency), currency.decimal_count);
 }
 
 }  // namespace proofledger

@@ -21,27 +21,6 @@ tl::unexpected<Error> make_amount_error(std::string_view text, std::string_view 
   return make_error("amount_invalid", "amount {} {}", quote_field(text), cause);
 }
 
-/// Accepts digits alone, groups of three, and the Indian groups of two before a last group of three.
-bool has_valid_groups(std::string_view integer_part, char decimal_separator) {
-  size_t offset = integer_part.find_first_not_of(digits);
-  if (offset == std::string_view::npos) return true;
-  const char separator = integer_part[offset];
-  const bool is_separator =
-      separator != decimal_separator && std::string_view(".,' ").find(separator) != std::string_view::npos;
-  const size_t group_size = std::min(integer_part.find(separator, offset + 1), integer_part.size()) - offset - 1;
-  if (!is_separator || offset == 0 || offset > group_size || integer_part[0] == '0' || group_size < 2 ||
-      group_size > 3) {
-    return false;
-  }
-  while (offset < integer_part.size()) {
-    const size_t end = std::min(integer_part.find_first_not_of(digits, offset + 1), integer_part.size());
-    if (integer_part[offset] != separator || end - offset - 1 != (end == integer_part.size() ? 3 : group_size))
-      return false;
-    offset = end;
-  }
-  return true;
-}
-
 Result<Amount> convert_digits(std::string_view text, std::string integer_part, std::string_view fraction,
                               const Currency& currency) {
   // npos + 1 is 0, for a fraction of zeros.
@@ -61,6 +40,26 @@ Result<Amount> convert_digits(std::string_view text, std::string integer_part, s
 }
 
 }  // namespace
+
+bool has_valid_groups(std::string_view integer_part, char decimal_separator) {
+  size_t offset = integer_part.find_first_not_of(digits);
+  if (offset == std::string_view::npos) return true;
+  const char separator = integer_part[offset];
+  const bool is_separator =
+      separator != decimal_separator && std::string_view(".,' ").find(separator) != std::string_view::npos;
+  const size_t group_size = std::min(integer_part.find(separator, offset + 1), integer_part.size()) - offset - 1;
+  if (!is_separator || offset == 0 || offset > group_size || integer_part[0] == '0' || group_size < 2 ||
+      group_size > 3) {
+    return false;
+  }
+  while (offset < integer_part.size()) {
+    const size_t end = std::min(integer_part.find_first_not_of(digits, offset + 1), integer_part.size());
+    if (integer_part[offset] != separator || end - offset - 1 != (end == integer_part.size() ? 3 : group_size))
+      return false;
+    offset = end;
+  }
+  return true;
+}
 
 AmountParser::AmountParser(const Currency& currency) : currency_(currency) {
   icu::UnicodeString code = icu::UnicodeString::fromUTF8(get_currency_code(currency));

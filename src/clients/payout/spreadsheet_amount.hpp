@@ -11,6 +11,9 @@ inline std::string_view get_currency_code(const Currency& currency) {
   return {currency.code.data(), currency.code.size()};
 }
 
+/// Accepts digits alone, groups of three, and the Indian groups of two before a last group of three.
+bool has_valid_groups(std::string_view integer_part, char decimal_separator);
+
 struct AmountReading {
   /// Errors have the code "amount_invalid".
   Result<Amount> amount;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <regex>
 
 namespace proofledger {
 namespace {
@@ -20,6 +21,7 @@ constexpr auto month_names =
                                      "september", "october", "november", "december"});
 /// A number after one of these may be a scale or a numeric currency code, such as 978.
 constexpr auto unit_prefixes = std::to_array<std::string_view>({"ccy", "code", "currency", "in", "unit", "units"});
+constexpr auto total_words = std::to_array<std::string_view>({"sum", "subtotal", "total"});
 constexpr std::u16string_view neutral_punctuation = u" .,:;-_/()";
 
 /// Returns valid UTF-8 in which one space replaces each run of white space and control characters.
@@ -56,14 +58,29 @@ bool is_ascii_digit(char16_t character) {
   return character >= u'0' && character <= u'9';
 }
 
+/// Returns true if `text` has a digit outside its dates, years and times of day.
+bool has_undated_number(std::string_view text) {
+  static const std::regex date_pattern(fmt::format(
+      R"(\b((\d\d?[-./]){{0,2}}(19|20)\d\d([-./]\d\d?){{0,2}}|\d\d?([-./]\d\d?){{2}}|\d\d(:\d\d){{1,2}}|\d\d?\.?[- ]({0})|({0})[- ]\d\d?)\b)",
+      fmt::join(month_names, "|")));
+  return std::ranges::any_of(text, is_ascii_digit) &&
+         std::ranges::any_of(std::regex_replace(fold_text(text), date_pattern, " "), is_ascii_digit);
+}
+
 }  // namespace
 
-UnitCheck::UnitCheck(const Currency& currency, const CsvFields& ignored_texts)
-    : currency_(currency), parser_(currency) {
+bool UnitCheck::LineContext::admits_number(bool is_amount, bool is_in_amount_column) const {
+  if (has_total_word) return is_amount || !has_unit_prefix;
+  return is_amount && !has_unit_prefix && (is_in_amount_column || !has_currency);
+}
+
+UnitCheck::UnitCheck(const Currency& currency, Amount total_amount, const CsvFields& ignored_texts)
+    : currency_(currency), total_amount_(total_amount), parser_(currency) {
   for (const std::string& text : ignored_texts) ignored_texts_.insert(fold_text(text));
 }
 
-bool UnitCheck::is_neutral_text(std::string_view text, bool is_total, bool& follows_unit_prefix) const {
+bool UnitCheck::is_neutral_text(std::string_view text, bool is_total, LineContext& context) const {
+  bool& follows_unit_prefix = context.follows_unit_prefix;
   const icu::UnicodeString characters = normalize_text(text);
   bool is_neutral = true;
   const auto is_punctuation = [](char16_t character) { return neutral_punctuation.find(character) != SIZE_MAX; };
@@ -89,22 +106,35 @@ bool UnitCheck::is_neutral_text(std::string_view text, bool is_total, bool& foll
         is_neutral = false;
       follows_unit_prefix =
           std::ranges::count(unit_prefixes, folded_word) != 0 || (follows_unit_prefix && is_neutral_word);
+      context.has_unit_prefix |= follows_unit_prefix;
+      context.has_currency |= parser_.names_currency(word);
+      context.has_total_word |= std::ranges::count(total_words, folded_word) != 0;
     }
   }
   return is_neutral;
 }
 
 Status UnitCheck::check_fields(std::span<const std::string> fields, std::optional<size_t> amount_index) const {
-  std::string text;
-  bool follows_unit_prefix = false;
+  const auto is_amount = [&](const std::string& field) {
+    return parser_.read_amount(field, '.').is_well_formed || parser_.read_amount(field, ',').is_well_formed;
+  };
+  LineContext context;
+  std::vector<bool> neutral_fields(fields.size());
   for (size_t index = 0; index < fields.size(); ++index) {
     const std::string& field = fields[index];
-    const bool is_total = index == amount_index && (parser_.read_amount(field, '.').is_well_formed ||
-                                                    parser_.read_amount(field, ',').is_well_formed);
-    if (!field.empty() && !is_neutral_text(field, is_total, follows_unit_prefix)) text.append(" ").append(field);
+    neutral_fields[index] = field.empty() || is_neutral_text(field, index == amount_index && is_amount(field), context);
+  }
+  std::string text;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const std::string& field = fields[index];
+    if (field.empty()) continue;
+    const bool is_declared_total = parser_.read_amount(field, '.').amount == total_amount_ ||
+                                   parser_.read_amount(field, ',').amount == total_amount_;
+    const bool admits_number = is_declared_total || context.admits_number(is_amount(field), index == amount_index);
+    if (!neutral_fields[index] || (!admits_number && has_undated_number(field))) text.append(" ").append(field);
   }
   // The unit of a prefix that ends the line may be a number in the next line.
-  if (text.empty() && follows_unit_prefix) text = fmt::format("{}", fmt::join(fields, " "));
+  if (text.empty() && context.follows_unit_prefix) text = fmt::format("{}", fmt::join(fields, " "));
   if (text.empty() || ignored_texts_.contains(fold_text(text))) return {};
   text = convert_to_utf8(normalize_text(text));
   return make_error("currency_mismatch",
