@@ -1462,6 +1462,8 @@ components:
         | `conflict` | Another operation used the nonce or id in block `height`. This one can never execute. | false |
         | `ambiguous` | The `key` is unused, but an unmatched payment of the wallet's import may be its own. | false |
 
+        `resubmit` is also false if a look-up without `allow_stale` names a governance change that has become void.
+
         A payment with an id also has `id`, `attempt` unless a look-up finds none, and with a receipt `state`. Only
         `final` with the state `applied` means paid. The state `failed` comes with `id_proof`, which shows that no later
         attempt is used. For an imported id, `receipt` is that of the import, and `original_receipt` that of the payment.

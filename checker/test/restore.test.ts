@@ -5,7 +5,7 @@ import { formatReport } from "../src/checker/checker.js";
 import type { Generation, RegistryDelta, Transaction } from "../src/format/api.js";
 import { hashHeader } from "../src/format/chain.js";
 import { computeRegistryMessage, createInitialRegistry, PAYMENT_SUSPENSION } from "../src/format/registry.js";
-import { approveTransaction, signMessage, signTransaction } from "../src/format/transaction.js";
+import { approveTransaction, hashTransaction, signMessage, signTransaction } from "../src/format/transaction.js";
 import { createRange } from "../src/support/collections.js";
 import {
   type Corruption,
@@ -194,6 +194,23 @@ function executeAfterStart(suspendsPayments: boolean, ...transactions: Transacti
   const executions = transactions.map((transaction): Execution => ({ transaction, outcome: "applied" }));
   return restore({ suspendsPayments, lastExecutions: [{ ...lostOpening, openedAccount: 5 }, ...executions] });
 }
+
+test("a look-up may refuse the resubmission only of a change that is not ordered later", async () => {
+  const listViolations = async (transaction: Transaction) => {
+    const history = executeAfterStart(true, resumption)();
+    history.addSubmission("producer-0", 5000, transaction, 503, { code: "not_ready" });
+    history.addExchange(
+      "producer-0",
+      5100,
+      { type: "statuses", transaction_hashes: [hashTransaction(transaction)] },
+      200,
+      { finalized_height: 3, proofs: [], results: [{ status: "unknown", resubmit: false }] },
+    );
+    return (await runChecker(history)).verdicts.statuses.violations;
+  };
+  assert.deepEqual(await listViolations(lostChange), []);
+  assert.match(String(await listViolations(resumption)), /with resubmit false/);
+});
 
 test("a transaction after the resumption needs no approval", async () => {
   const report = await runChecker(executeAfterStart(true, resumption, signApprovedChange(0))());

@@ -5,6 +5,7 @@ import { parseNodeIndex } from "../format/membership.js";
 import { isOnStatement } from "../format/statement.js";
 import { SCOPED_ACCOUNT_ID } from "../history.js";
 import type { Observations } from "./observations.js";
+import { createOrderingTimeBound } from "./timeline.js";
 import { describeExchange, formatCounts, type Verdict } from "./verdict.js";
 
 const RESUBMIT_BY_STATUS = new Map([
@@ -24,6 +25,14 @@ const RETRYABLE_REFUSALS = [
   ...STATE_REFUSALS,
 ];
 
+/** Returns whether the transaction with `hash` is a governance change that was not ordered after `timeMs`. */
+function mayBeVoidChange(observations: Observations, hash: string, timeMs: number): boolean {
+  const { kind } = observations.getSubmittedTransaction(hash).transaction.operation;
+  if (kind !== "change_membership" && kind !== "change_registry") return false;
+  const outcome = observations.outcomes.find(({ record }) => record.transaction_hash === hash);
+  return !outcome || createOrderingTimeBound(observations)(outcome.height) <= timeMs + observations.clockSkewMs;
+}
+
 export function checkStatuses(observations: Observations, verdict: Verdict): void {
   const statuses: string[] = [];
   for (const exchange of observations.exchanges) {
@@ -38,8 +47,17 @@ export function checkStatuses(observations: Observations, verdict: Verdict): voi
     const describe = (problem: string) => () =>
       `${describeExchange(exchange)} gave ${status} ${code} at height ${height}, ${problem}`;
     const expected = status === "refused" ? RETRYABLE_REFUSALS.includes(code) : RESUBMIT_BY_STATUS.get(status);
-    verdict.expect(expected !== undefined && resubmit === expected, describe(`with resubmit ${String(resubmit)}`));
     const hash = request.transaction_hash;
+    const isVoidLookup =
+      request.type !== "submit" &&
+      expected === true &&
+      resubmit === false &&
+      hash !== undefined &&
+      mayBeVoidChange(observations, hash, exchange.end_ms);
+    verdict.expect(
+      expected !== undefined && (resubmit === expected || isVoidLookup),
+      describe(`with resubmit ${String(resubmit)}`),
+    );
     const expiryHeight = hash ? Number(observations.getSubmittedTransaction(hash).transaction.expiry_height) : Infinity;
     if (status === "expired") verdict.expect(height >= expiryHeight, describe(`before the expiry at ${expiryHeight}`));
     if (status === "unknown" && request.type === "lookup") {

@@ -19,6 +19,6 @@
 
 ## The look-up of such a change
 
-It answers `unknown` with `resubmit: true`, although the change never executes. A look-up by sender and nonce cannot do better. In history A the lost block used that nonce for the change, and in history B for a transfer,
+Without its operation, it answers `unknown` with `resubmit: true`, although the change never executes. A look-up by sender and nonce cannot do better. In history A the lost block used that nonce for the change, and in history B for a transfer,
 which its sender must submit again. The restored nodes and the request are equal, and `false` would lose the payment in B. The flag says that the nonce is unused; the resubmission then gets the permanent `not_authorized`, which ends the retries.
-The same holds for a lost transaction of format 2, which gets `wrong_generation`. A batch look-up may name the operation, but not its format or generation, so it would have to verify up to 64 governance signatures for each row. That was not built, and `test_restore_procedure.py` has an expected failure for it.
+The same holds for a lost transaction of format 2, which gets `wrong_generation`. A look-up that names the operation [now recognizes a void change](../api/look-up-of-a-void-change.md).

@@ -102,7 +102,7 @@ std::vector<RowResult> add_payments_answer(std::span<const PaymentRequest> reque
 void remove_unused_proofs(BatchResult& result) {
   ReferenceCollector proofs(result.proofs);
   ReferenceCollector id_proofs(result.id_proofs);
-  for (auto& [status, refusal, payment, pending_transaction] : result.rows) {
+  for (auto& [status, refusal, payment, pending_transaction, is_void] : result.rows) {
     if (status.receipt_index) proofs.update_index(status.receipt_index->proof_index);
     if (payment && payment->original) proofs.update_index(payment->original->first.proof_index);
     if (payment && payment->id_proof_index) id_proofs.update_index(*payment->id_proof_index);

@@ -27,6 +27,8 @@ struct RowResult {
   std::optional<PaymentDetails> payment;
   /// Only from a look-up.
   std::optional<Transaction> pending_transaction;
+  /// The key is unused, and the look-up names an operation that can never execute.
+  bool is_void = false;
 };
 
 /// `reason` must be retryable.

@@ -37,6 +37,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
 
   /// Must precede the first query. See StaleReadsRequest.
   void allow_stale_reads() { allows_stale_reads_ = true; }
+  bool allows_stale_reads() const { return allows_stale_reads_; }
 
   /// Replaces the response, or the next events, with a problem if the chain contradicts `block` by then.
   void set_known_block(KnownBlock block) { known_block_ = std::move(block); }
@@ -63,7 +64,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   /// Runs `parse` on a worker, and passes its value to `on_parsed` or responds with its error.
   template <typename Parse, typename OnParsed>
   void parse_body(std::string body, Parse parse, OnParsed on_parsed) {
-    run_on_worker([body = std::move(body), parse] { return parse(body); },
+    run_on_worker([body = std::move(body), parse = std::move(parse)] { return parse(body); },
                   [this, on_parsed = std::move(on_parsed)](auto value) mutable {
                     value ? on_parsed(std::move(*value)) : reject_request(value.error());
                   });

@@ -5,6 +5,7 @@
 #include "http_api/http_responses.hpp"
 #include "http_api/key_lookup.hpp"
 #include "http_api/outcome_pages.hpp"
+#include "http_api/void_changes.hpp"
 #include "sessions/responses.hpp"
 
 namespace proofledger {
@@ -28,16 +29,29 @@ void respond_to_query(HttpExchange& exchange, Query query, FormatAnswer format_a
                    });
 }
 
+/// Responds with the rows that `make_result` returns on a worker. Call it after the last query.
+void respond_with_rows(HttpExchange& exchange, NamedChanges changes, std::function<BatchResult()> make_result) {
+  // A stale state may precede the generation that a change signs.
+  if (exchange.allows_stale_reads()) changes.clear();
+  const ClientService& service = exchange.get_service();
+  exchange.finish([filter = VoidChangeFilter(service.get_chain_id(), service.get_executor()),
+                   changes = std::move(changes), make_result = std::move(make_result)] {
+    return make_lookup_response(filter.mark_void_rows(changes, make_result()));
+  });
+}
+
 struct StatusLookup {
   explicit StatusLookup(std::vector<StatusRequest> rows) : requests(std::move(rows)) {}
 
   std::vector<StatusRequest> requests;
+  NamedChanges changes = list_named_changes(requests);
   BulkLookup lookup{requests};
 };
 
 void continue_lookup(HttpExchange& exchange, const std::shared_ptr<StatusLookup>& state) {
   if (state->lookup.is_complete()) {
-    return exchange.finish([state] { return make_statuses_response(state->requests, state->lookup.get_answer()); });
+    return respond_with_rows(exchange, std::move(state->changes),
+                             [state] { return make_statuses_result(state->requests, state->lookup.get_answer()); });
   }
   exchange.send_query(state->lookup.get_next_query(), [&exchange, state](const Answer& answer) {
     const auto* error = std::get_if<QueryError>(&answer);
@@ -63,14 +77,12 @@ ProofScope take_proof_scope(HttpParameters& parameters) {
   return parameters.take_boolean("proof") ? ProofScope::all_ids : ProofScope::failed_ids;
 }
 
-/// Responds with what `format_result` makes of the rows, or with the error of any query.
-void respond_to_lookup(HttpExchange& exchange, const std::shared_ptr<KeyLookup>& lookup,
-                       const std::function<HttpResponse(const BatchResult&)>& format_result) {
-  lookup->send_queries(exchange, [&exchange, lookup, format_result] {
+/// Passes a function that returns the rows to `respond`, or responds with the error of any query.
+void run_key_lookup(HttpExchange& exchange, const std::shared_ptr<KeyLookup>& lookup,
+                    const std::function<void(std::function<BatchResult()>)>& respond) {
+  lookup->send_queries(exchange, [&exchange, lookup, respond] {
     if (const auto& error = lookup->get_error()) return exchange.finish_with_error(*error);
-    exchange.finish([lookup, format_result, height = exchange.get_service().get_heights().finalized_height] {
-      return format_result(lookup->make_result(height));
-    });
+    respond(std::bind_front(&KeyLookup::make_result, lookup, exchange.get_service().get_heights().finalized_height));
   });
 }
 
@@ -142,26 +154,31 @@ PaymentParameters take_payment_parameters(HttpParameters& parameters, const Hash
 Status get_payment(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
   const auto [request, proof_scope] = take_payment_parameters(parameters, exchange->get_service().get_chain_id());
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  respond_to_lookup(*exchange, std::make_shared<KeyLookup>(std::vector{request}, proof_scope),
-                    std::bind_front(make_payment_response, request.key));
+  run_key_lookup(*exchange, std::make_shared<KeyLookup>(std::vector{request}, proof_scope),
+                 [&exchange = *exchange, key = request.key](const std::function<BatchResult()>& make_result) {
+                   exchange.finish([key, make_result] { return make_payment_response(key, make_result()); });
+                 });
   return {};
 }
 
 Status get_payment_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body) {
   const ProofScope proof_scope = take_proof_scope(parameters);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  const auto parse = [chain_id = exchange->get_service().get_chain_id(),
+  const auto changes = std::make_shared<NamedChanges>();
+  const auto parse = [changes, chain_id = exchange->get_service().get_chain_id(),
                       proof_scope](std::string_view text) -> Result<std::shared_ptr<KeyLookup>> {
     auto requests = parse_payment_requests_json(chain_id, text);
     PROOFLEDGER_RETURN_IF_ERROR(requests);
+    *changes = list_named_changes(*requests);
     auto lookup = std::make_shared<KeyLookup>(std::move(*requests), proof_scope);
     if (lookup->get_id_lookup().count_accounts() <= lookup_account_count_max) return lookup;
     return make_error("batch_too_large", "payments names {} accounts, expected at most {}",
                       lookup->get_id_lookup().count_accounts(), lookup_account_count_max);
   };
-  exchange->parse_body(body, parse, [&exchange = *exchange](const std::shared_ptr<KeyLookup>& lookup) {
+  exchange->parse_body(body, parse, [&exchange = *exchange, changes](const std::shared_ptr<KeyLookup>& lookup) {
     const Status status = check_row_count(exchange, "payments", lookup->get_id_lookup().get_request_count());
-    status ? respond_to_lookup(exchange, lookup, make_lookup_response) : exchange.reject_request(status.error());
+    if (!status) return exchange.reject_request(status.error());
+    run_key_lookup(exchange, lookup, std::bind_front(respond_with_rows, std::ref(exchange), std::move(*changes)));
   });
   return {};
 }

@@ -83,7 +83,7 @@ json::object make_id_proof_object(const IdProofAnswer& answer) {
 
 /// Describes the one row of `result`. `submitted` stands in for a transaction that the row omits.
 json::object make_single_object(const BatchResult& result, const Transaction* submitted = nullptr) {
-  const auto& [status, refusal, payment, pending_transaction] = result.rows.front();
+  const auto& [status, refusal, payment, pending_transaction, is_void] = result.rows.front();
   json::object object = make_status_object(status);
   object["finalized_height"] = status.finalized_height;
   if (const auto& index = status.receipt_index) {
@@ -110,6 +110,7 @@ json::object make_row_object(const RowResult& row) {
     return object;
   }
   json::object object = make_status_object(row.status);
+  if (row.is_void) object["resubmit"] = false;
   if (const auto& index = row.status.receipt_index) add_receipt_index(*index, object);
   if (!row.payment) return object;
   add_payment_members(row.status, *row.payment, object);
@@ -246,13 +247,6 @@ void halve_receipts(BatchResult& result) {
   remove_unused_proofs(result);
 }
 
-BatchResult make_statuses_result(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
-  BatchResult result{.finalized_height = answer.finalized_height};
-  for (TransactionStatus& status : classify_transactions(requests, answer)) result.rows.push_back({std::move(status)});
-  std::ranges::transform(answer.receipts, std::back_inserter(result.proofs), &BlockReceipts::proof);
-  return result;
-}
-
 HttpResponse make_refusal_response(const Refusal& refusal, std::string_view pruned_hint) {
   const Error error{ErrorCode::from_name(get_refusal_name(refusal.reason)),
                     fmt::format("{}: {}", format_transaction_key(refusal.key), get_refusal_detail(refusal.reason))};
@@ -286,7 +280,7 @@ HttpResponse make_too_large_response() {
 
 HttpResponse make_submission_response(const Transaction& submitted, const BatchResult& result,
                                       std::string_view pruned_hint) {
-  const auto& [status, refusal, payment, pending_transaction] = result.rows.front();
+  const auto& [status, refusal, payment, pending_transaction, is_void] = result.rows.front();
   if (refusal) return make_refusal_response(*refusal, pruned_hint);
   json::object body = make_single_object(result, &submitted);
   if (!status.receipt_index) return make_json_response(202, body);
@@ -309,6 +303,13 @@ HttpResponse make_batch_response(BatchResult result) {
   }
 }
 
+BatchResult make_statuses_result(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
+  BatchResult result{.finalized_height = answer.finalized_height};
+  for (TransactionStatus& status : classify_transactions(requests, answer)) result.rows.push_back({std::move(status)});
+  std::ranges::transform(answer.receipts, std::back_inserter(result.proofs), &BlockReceipts::proof);
+  return result;
+}
+
 HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer) {
   BulkLookupAnswer bulk{.finalized_height = answer.finalized_height};
   if (answer.receipt) bulk.receipts.push_back({answer.receipt->proof, {answer.receipt->transaction}});
@@ -316,10 +317,6 @@ HttpResponse make_status_response(const StatusRequest& request, const LookupAnsw
   BatchResult result = make_statuses_result({&request, 1}, bulk);
   if (answer.pending) result.rows.front().pending_transaction = answer.pending->transaction;
   return make_json_response(200, make_single_object(result));
-}
-
-HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
-  return make_lookup_response(make_statuses_result(requests, answer));
 }
 
 HttpResponse make_payment_response(const std::optional<std::string>& key, const BatchResult& result) {

@@ -22,7 +22,7 @@ HttpResponse make_submission_response(const Transaction& submitted, const BatchR
 HttpResponse make_batch_response(BatchResult result);
 
 HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer);
-HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer);
+BatchResult make_statuses_result(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer);
 
 /// `result` has one row. The response repeats `key`, if the request has one.
 HttpResponse make_payment_response(const std::optional<std::string>& key, const BatchResult& result);

@@ -152,6 +152,7 @@ class SequentialExecutor final : public Executor {
   }
   const Registry& get_finalized_registry() const override { return store_.get_finalized_registry(); }
 
+  const HashedMembershipPtr& get_finalized_membership() const override { return finalized_membership_; }
   Epoch get_next_epoch() const override { return get_next_membership()->membership.epoch; }
 
   std::optional<SkipReason> find_skip_reason(const Transaction& transaction, uint64_t timestamp_ms) const override {

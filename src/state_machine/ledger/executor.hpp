@@ -95,6 +95,8 @@ class Executor {
   virtual uint32_t get_finalized_account_count() const = 0;
   virtual const Registry& get_executed_registry() const = 0;
   virtual const Registry& get_finalized_registry() const = 0;
+  /// Returns that of the block after the finalized one.
+  virtual const HashedMembershipPtr& get_finalized_membership() const = 0;
   /// Returns the epoch of the block after the last executed one.
   virtual Epoch get_next_epoch() const = 0;
   /// Returns why the next block would skip `transaction`, or nothing if it would have an outcome.
