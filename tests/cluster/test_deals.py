@@ -183,6 +183,17 @@ class DealTest(DealCase):
         self.assert_refused("cosigner_id_used", "transaction", "submit", path)
         self.assertEqual(self.get_balance(66), "1000000.00")
 
+    def test_abort_or_cancellation_of_a_cosigner_is_no_outcome_of_the_sender(self):
+        for key, options in ("cancel", {}), ("abort", {"attempt": 0}):
+            with self.subTest(command=key):
+                self.run_command("wallet", key, wallet=96, idempotency_key=key, **options)
+                exchange, receipt = self.make_exchange(96, key), self.create_path("json")
+                result = self.run_command(*exchange, receipt=receipt, expected_exit_code=1)
+                self.assertEqual((result.get("outcome"), receipt.exists()), (None, False))
+                self.assert_error(result, "idempotency_key_used")
+                self.assertIn("cosigner 96", result["error"]["message"])
+                self.assertEqual(self.run_command(*exchange, cosigner=f"96:{key}-again")["outcome"], "applied")
+
     def test_draft_expires_at_its_time(self):
         path = self.create_signed_draft((*self.make_exchange(68), "--valid-for", 5), offline=True)
         expiry_time_ms = int(json.loads(path.read_text())["transaction"]["expiry_time_ms"])

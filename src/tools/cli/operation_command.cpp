@@ -143,6 +143,16 @@ class OperationRun {
     return own_key->second;
   }
 
+  /// A cosigner's abort or cancellation is no outcome of the deal, and leaves the sender's key open.
+  Status check_cosigner_result(AccountId account_id, const PaymentResult& result) const {
+    const bool is_cancelled = result.status == PaymentState::cancelled;
+    if (!is_cancelled && find_kind<AbortAttempt>(result.receipt.transaction.operation) == nullptr) return {};
+    return make_error("idempotency_key_used",
+                      "cosigner {} has {} attempt {} of its idempotency key, so nothing was sent. The key of wallet {} "
+                      "can still pay, until \"wallet abort\" or \"wallet cancel\" of that wallet",
+                      account_id, is_cancelled ? "cancelled" : "aborted", result.attempt, plan_.sender);
+  }
+
   /// Gives each signer its open attempt, or sets earlier_result_.
   Status plan_attempts() {
     for (const AccountId account_id : list_signers()) {
@@ -156,6 +166,7 @@ class OperationRun {
           plan_attempt(client_, account_id, key.make_payment(get_chain_id(), account_id, plan_.operation), is_cosigner);
       PROOFLEDGER_RETURN_IF_ERROR(attempt);
       if (attempt->result) {
+        if (is_cosigner) PROOFLEDGER_RETURN_IF_ERROR(check_cosigner_result(account_id, *attempt->result));
         earlier_result_ = attempt->result;
         if (is_cosigner) submission_.cosigner = account_id;
         break;
