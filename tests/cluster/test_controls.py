@@ -255,6 +255,23 @@ class SignerTest(ControlCase):
         self.assertEqual(self.approve_and_submit(removal, 60, alice, carol, kind="set_signers")["outcome"], "applied")
         self.assertEqual(self.run_command(*self.make_transfer(60, "5000"), key_file=new_file)["outcome"], "applied")
 
+    def test_drafted_cancellation_succeeds_only_if_the_key_never_pays(self):
+        alice, bob, _, hot_key = self.set_signers(70)
+        # The hot key's transfer precedes the submission, and fails above its limit.
+        for amount, outcome, error_code in ((None, "cancelled", None), ("1", "applied", "idempotency_key_used"),
+                                            ("5000", "hot_key_limit_reached", "attempt_not_open")):
+            with self.subTest(outcome=outcome):
+                path, _ = self.create_draft("wallet", "cancel", wallet=70, idempotency_key=outcome)
+                self.run_command("transaction", "approve", path, wallet=70, key_file=alice, kind="cancel_id")
+                self.sign_draft(path, [70], key_file=bob, kind="cancel_id")
+                if amount:
+                    self.try_command(*self.make_transfer(70, amount), idempotency_key=outcome, key_file=hot_key)
+                for _ in range(2):
+                    result = self.run_command("transaction", "submit", path, expected_exit_code=1 if error_code else 0)
+                    self.assertEqual((result["outcome"], result.get("error", {}).get("code")), (outcome, error_code))
+        cancellation = "wallet", "cancel", "--wallet", 70, "--idempotency-key", "hot_key_limit_reached"
+        self.assertTrue(self.approve_and_submit(cancellation, 70, alice, bob, kind="cancel_id")["ok"])
+
     def test_signers_enable_the_entry_count_with_a_draft(self):
         alice, bob, _, _ = self.set_signers(64)
         command = "wallet", "enable-entry-count", "--wallet", 64

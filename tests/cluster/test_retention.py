@@ -1,6 +1,8 @@
 """Producers that prune, and clients that follow them to the archives."""
 
 import shutil
+import socket
+import tomllib
 import unittest
 from pathlib import Path
 
@@ -16,6 +18,10 @@ SETTINGS = ["producer.retention_block_count=16", "producer.snapshot_interval_tra
 class RetentionTest(ClusterTestCase):
     def test_pruned_history_is_served_by_archives(self):
         cluster = self.workspace.start_cluster(archives=4, validators=4, set=SETTINGS)
+        cluster.run_command("wallet", "abort", wallet=3, idempotency_key="corrected", attempt=0)
+        correction = ("transfer", "--from", 3, "--to", 4, "--amount", "1", "--idempotency-key", "corrected",
+                      "--replace-attempt", 0)
+        cluster.run_command(*correction)
         payment = self.assert_payment_applies(cluster, nonce=7)
         producers = cluster.list_nodes("producer")
 
@@ -35,6 +41,15 @@ class RetentionTest(ClusterTestCase):
             self.assertEqual((status, problem["code"]), (410, "pruned"), problem)
             self.assertIn("ask an archive: 127.0.0.1:", problem["detail"])
         self.assertIn(("getBlock", "410"), exercised_responses)
+        endpoints = [tomllib.loads(Path(node["config_file"]).read_text())["listen_address"] for node in producers]
+        for _ in cluster.list_nodes("archive"):
+            # It does not listen, so the archive is unreachable.
+            placeholder = self.enterContext(socket.socket())
+            placeholder.bind(("127.0.0.1", 0))
+            endpoints.append(f"127.0.0.1:{placeholder.getsockname()[1]}")
+        repeat = cluster.run_command(*correction, endpoints=",".join(endpoints), expected_exit_code=1)
+        self.assertEqual(repeat["status"], "timeout", repeat)
+        self.assertEqual(cluster.run_command(*correction)["outcome"], "applied")
 
         cluster.kill_node("producer-1")
         shutil.rmtree(producers[1]["data_directory"])

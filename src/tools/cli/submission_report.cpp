@@ -44,6 +44,8 @@ SubmissionStatus select_error_status(const Error& error) {
   if (error.code == "before_checkpoint") return SubmissionStatus::before_checkpoint;
   if (error.code == "version_mismatch") return SubmissionStatus::version_mismatch;
   if (error.code == "idempotency_conflict") return SubmissionStatus::conflict;
+  // The key is used, and may have paid. A retry that reaches an archive gets its outcome.
+  if (error.code == "pruned") return SubmissionStatus::timed_out;
   return is_transient_error(error) ? SubmissionStatus::timed_out : SubmissionStatus::rejected;
 }
 
@@ -76,6 +78,19 @@ std::string describe_next_attempt(const PaymentResult& result) {
   if (result.status == PaymentState::failed && outcome != Outcome::aborted)
     return fmt::format("; --retry-failed makes another attempt, and --replace-attempt {} a correction", result.attempt);
   return fmt::format("; --replace-attempt {} makes a correction", result.attempt);
+}
+
+/// Returns nothing if the key has the state that `request` asks for.
+std::optional<Error> find_payment_failure(const SubmissionRequest& request, const PaymentResult& result) {
+  if (result.status == (request.is_cancellation ? PaymentState::cancelled : PaymentState::applied)) return std::nullopt;
+  if (!request.is_cancellation) {
+    return Error{ErrorCode::from_name(get_payment_outcome(result)),
+                 request.failure_message + describe_next_attempt(result)};
+  }
+  if (result.status == PaymentState::applied) return describe_used_key(request.sender, result);
+  return Error{"attempt_not_open",
+               fmt::format("attempt {} has the outcome {}, so the key can still pay; draft the cancellation again",
+                           result.attempt, get_payment_outcome(result))};
 }
 
 }  // namespace
@@ -153,14 +168,9 @@ CommandOutput report_payment(const SubmissionRequest& request, Client& client, c
   }
   if (result.is_repeat)
     print_progress("this is a repeat and had no effect: the outcome is that of the key's last attempt");
-  std::optional<Error> failure;
-  if (result.status != PaymentState::applied) {
-    failure = {ErrorCode::from_name(get_payment_outcome(result)),
-               request.failure_message + describe_next_attempt(result)};
-  }
   boost::json::object summary = summarize_payment(key, result);
   if (!request.idempotency_key) summary.erase("idempotency_key");
-  return report_receipt(request, client, result.receipt, std::move(summary), failure);
+  return report_receipt(request, client, result.receipt, std::move(summary), find_payment_failure(request, result));
 }
 
 Result<CommandOutput> report_earlier_result(SubmissionRequest request, const WalletConnection& connection,

@@ -18,6 +18,8 @@ struct SubmissionRequest {
   bool is_key_generated = false;
   /// It is a retry or a correction, whose result an earlier failure is not.
   bool makes_new_attempt = false;
+  /// It succeeds if the key is cancelled, and fails if the key has paid.
+  bool is_cancellation = false;
   /// Set if the result is that of this cosigner's key.
   std::optional<AccountId> cosigner;
   /// Empty to write no receipt.

@@ -277,6 +277,7 @@ Result<CommandOutput> run_submit(const DraftOptions& options) {
                                   .nonce = transaction.nonce,
                                   .idempotency_key = draft->idempotency_key,
                                   .makes_new_attempt = transaction.payment && transaction.payment->attempt > 0,
+                                  .is_cancellation = find_kind<CancelId>(transaction.operation) != nullptr,
                                   .receipt_file = options.receipt_file};
   Status status;
   if (transaction.format == TransactionFormat::version_1 && !options.expected_nonce &&
