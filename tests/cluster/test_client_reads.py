@@ -59,6 +59,17 @@ class ClientReadTest(ClusterTestCase):
                                         endpoints=endpoints)
         self.assertEqual(statement["entry_count"], 10_000)
 
+    def test_whole_statement_from_one_endpoint_matches_the_used_nonces_and_ids(self):
+        cluster = self.workspace.start_cluster(replicas=1, validators=4, provers=1)
+        cluster.transfer(1, 2, "1.00")
+        pay_cents(cluster, 1, 2, 2000)
+        cluster.run_command("reservation", "create", "--from", 1, to=2, amount="1.00", valid_for=3600,
+                            idempotency_key="reserve")
+        for wallet in [1, 2]:
+            entries = cluster.run_command("wallet", "statement", wallet=wallet)["entries"]
+            statement = cluster.run_command("wallet", "statement", wallet=wallet, replicas="replica-0")
+            self.assertEqual((len(statement["entries"]), statement["is_completeness_proven"]), (len(entries), False))
+
     def test_webhook_delivers_a_backlog_over_a_slow_link(self):
         cluster = self.workspace.start_cluster()
         pay_cents(cluster, 1, 2, 1100)

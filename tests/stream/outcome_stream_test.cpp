@@ -104,6 +104,13 @@ TEST_F(OutcomeStreamTest, WalletsOutcomesMustEndAtItsProvenBalance) {
   }
 }
 
+TEST_F(OutcomeStreamTest, OnlyProducerCannotOmitEntriesThatCancelOut) {
+  const SigningKey key(derive_development_key(producer.wallet_seed, 1));
+  ASSERT_TRUE(send_payment(*client, key, {.sender = 1, .recipient = 0, .amount = 3}));
+  serve_history({0, 1}, {0, 1});
+  EXPECT_EQ(read_error_code(*open_stream(1)), "statement_inconsistent");
+}
+
 TEST_F(OutcomeStreamTest, RestoreEndsTheStreamAndVoidsItsCursor) {
   serve_history(all_indexes, all_indexes);
   const auto stream = open_stream({});

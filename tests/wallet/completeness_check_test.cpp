@@ -17,11 +17,12 @@ class CompletenessCheckTest : public testing::Test {
     block = ledger.committer->commit_block(1);
   }
 
-  std::string check_statement(const std::vector<uint32_t>& entry_indexes,
-                              const std::vector<uint32_t>& receipt_indexes) {
+  std::string check_statement(const std::vector<uint32_t>& entry_indexes, const std::vector<uint32_t>& receipt_indexes,
+                              bool has_entry_count = true) {
     const std::vector<Transaction>& transactions = block->executed->block->transactions;
     CompletenessCheck check({{1, {.entry_count = 7}}, {{chain.get_context().genesis_header}}},
                             {{1, {.entry_count = 9}}, {{block->header}}});
+    if (!has_entry_count) check = CompletenessCheck({{1, {.next_nonce = 1}}, {{block->header}}});
     for (const uint32_t index : entry_indexes) {
       check.add_entry({{1, index}, 0, block->outcomes.records[index], transactions[index].operation});
     }
@@ -47,6 +48,12 @@ TEST_F(CompletenessCheckTest, AcceptsAllEntriesWithTheirReceipts) {
 TEST_F(CompletenessCheckTest, RejectsOmissionsThatCancelOut) {
   EXPECT_EQ(check_statement({}, {}), "statement_inconsistent");
   EXPECT_EQ(check_statement({}, {0, 1}), "statement_inconsistent");
+}
+
+TEST_F(CompletenessCheckTest, WholeHistoryNeedsNoEntryCount) {
+  EXPECT_EQ(check_statement({0, 1}, {0, 1}, /*has_entry_count=*/false), "ok");
+  EXPECT_EQ(check_statement({}, {}, /*has_entry_count=*/false), "statement_inconsistent");
+  EXPECT_EQ(check_statement({}, {0, 1}, /*has_entry_count=*/false), "statement_inconsistent");
 }
 
 TEST_F(CompletenessCheckTest, RejectsARepeatedOrForeignReceipt) {

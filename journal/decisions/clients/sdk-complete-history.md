@@ -31,4 +31,4 @@ balance, the heights are checked, and a cursor has a count of 0 too, or one that
 ## Counting from the opening
 
 Starting every new wallet's entry count at its opening would protect a client with one URL by default. It was not built, because the SDK of 0.3.0 counts only from `enable_entry_count`: by its code, it would compute 0 for such a wallet,
-and fail a stream that includes the opening with `history_incomplete`. Wallets of the genesis and of earlier versions would still have no count.
+and fail a stream that includes the opening with `history_incomplete`. Wallets of the genesis and of earlier versions would still have no count. [The used nonces and ids](used-keys-prove-own-entries.md) now cover a read of the whole history.

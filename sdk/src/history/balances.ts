@@ -69,6 +69,11 @@ export class RunningBalance {
   }
 }
 
+/** Returns true if `height` is that of the first block, and the genesis lacks the account. */
+export function isEmptyBefore({ chain }: Session, { accountId }: FinalAccount, height: number): boolean {
+  return height <= 1 && accountId >= chain.genesis.account_count;
+}
+
 /**
  * Returns the heights and balances of a range, up to the height of the verified `account` at most. Producers prove no
  * earlier balance, so two must agree, unless the pool has only one.
@@ -91,6 +96,11 @@ export async function fetchSummary(
     const fromHeight = range.from_time === undefined ? Number(range.from_height ?? 1) : summary.from_height;
     const expected = `${Math.min(Math.max(fromHeight, 1), toHeight + 1)} to ${toHeight}`;
     const actual = `${summary.from_height} to ${summary.to_height}`;
+    if (isEmptyBefore(session, account, summary.from_height) && summary.opening_balance !== "0")
+      throw new VerificationError(
+        "response_invalid",
+        `${producer.url} returned a balance before the account's opening`,
+      );
     if (actual === expected) return summary;
     throw new VerificationError("response_invalid", `${producer.url} returned heights ${actual}, expected ${expected}`);
   };

@@ -9,6 +9,7 @@ import { countEntry, fetchSummary, RunningBalance } from "./balances.js";
 import type { Position } from "./cursor.js";
 import type { ProvenEntry } from "./outcome-page.js";
 import { type Completeness, PageReader } from "./page-reader.js";
+import { UsedKeyCheck } from "./used-keys.js";
 
 /** Each end is a height or a time. Heights and `fromTime` are inclusive. */
 export interface StatementRange {
@@ -88,6 +89,7 @@ export async function* readStatement(
     );
   const balance = new RunningBalance(accountId, fields.from_height, BigInt(fields.opening_balance), entryCount);
   const isCounted = verify && balance.isCounting && (endsAtProof || readsToProof);
+  const usedKeys = verify && fields.from_height <= 1 && endsAtProof ? new UsedKeyCheck(accountId) : undefined;
   let completeness: Completeness = verify && session.pool.producerCount > 1 ? "confirmed" : "unconfirmed";
   // A page waits for its successor, so that the last one follows the check of the closing balance.
   let entries: StatementPage["entries"] = [];
@@ -96,6 +98,7 @@ export async function* readStatement(
     if (page.entries.length === 0) continue;
     if (entries.length > 0)
       yield { ...fields, entries, completeness, next_cursor: `${start.height}-${start.index}-${fields.to_height}` };
+    for (const entry of page.entries) usedKeys?.addEntry(entry);
     entries = page.entries.map((entry) => ({
       entry,
       change: String(balance.addEntry(entry)),
@@ -109,6 +112,7 @@ export async function* readStatement(
     balance.checkClosingBalance(closing.height, closing.balanceMinorUnits);
   }
   if (isCounted || endsAtProof) balance.checkEntryCount(closing);
+  usedKeys?.checkAccount(closing);
   yield { ...fields, entries, completeness: isCounted ? "proven" : completeness };
 }
 

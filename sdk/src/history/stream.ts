@@ -7,7 +7,7 @@ import { anyTimeMs } from "../session/chain-tracker.js";
 import type { Session } from "../session/session.js";
 import { findLowestLock, getGenerationNumber } from "../verification/chain-head.js";
 import type { FinalAccount } from "../verification/proofs.js";
-import { fetchSummary, RunningBalance } from "./balances.js";
+import { fetchSummary, isEmptyBefore, RunningBalance } from "./balances.js";
 import {
   comparePositions,
   confirmCursor,
@@ -20,6 +20,7 @@ import {
 import type { ProvenEntry } from "./outcome-page.js";
 import { OutcomeWatch } from "./outcome-watch.js";
 import { type Completeness, PageReader } from "./page-reader.js";
+import { UsedKeyCheck } from "./used-keys.js";
 
 export interface StreamOptions {
   /** The `cursor` of the last processed outcome. The default is the start of the chain. */
@@ -73,6 +74,8 @@ class OutcomeStream {
   readonly #cursor: Cursor | undefined;
   readonly #reader: PageReader;
   readonly #isVerified: boolean;
+  /** Set if the stream has every entry of its account, with receipts. */
+  readonly #usedKeys: UsedKeyCheck | undefined;
   #position: Position;
   /** The account's balance at `#position`, if it is known. */
   #balance: bigint | undefined;
@@ -97,6 +100,8 @@ class OutcomeStream {
       this.#balance = this.#cursor?.account?.balance;
       this.#entryCount = this.#cursor?.account?.entryCount;
     }
+    if (verify && this.#accountId !== undefined && comparePositions(this.#position, { height: 1, index: 0 }) === 0)
+      this.#usedKeys = new UsedKeyCheck(this.#accountId);
     this.watch = new OutcomeWatch(session, this.#accountId, signal);
     this.#reader = new PageReader(session, {
       account: this.#accountId,
@@ -155,6 +160,7 @@ class OutcomeStream {
       const lowestLockHeight = findLowestLock(this.session.tracker.getHead().generations);
       const outcomes = entries.map((entry) => {
         balance?.addEntry(entry);
+        this.#usedKeys?.addEntry(entry);
         const cursor = {
           ...getNextPosition(entry),
           hashPrefix: hashPrefixes.get(entry.height),
@@ -171,6 +177,7 @@ class OutcomeStream {
       if (end.height > lastHeight && account !== undefined) {
         balance?.checkClosingBalance(lastHeight, account.balanceMinorUnits);
         balance?.checkEntryCount(account);
+        this.#usedKeys?.checkAccount(account);
       }
       this.#position = end;
       yield outcomes.filter((outcome) => comparePositions(outcome, start) >= 0);
@@ -183,15 +190,23 @@ class OutcomeStream {
   /** Returns undefined without an account, or if it has no proof for this token yet. */
   async #fetchAccount(): Promise<FinalAccount | undefined> {
     if (this.#accountId === undefined) return undefined;
+    const scope = this.#reader.createScope();
+    // Nothing else checks the entries of one URL, so only a registry proof excuses it from the account's.
+    const needsProof = this.#isVerified && this.session.pool.producerCount === 1;
+    if (needsProof && this.#balance === undefined) {
+      const existenceQuery = this.session.tracker.checkAccountExists(scope, this.#accountId).then(() => true);
+      if ((await ignoreErrorCodes(existenceQuery, "unknown_account")) === undefined) return undefined;
+    }
     // The round has just fetched the head.
-    const query = this.session.fetchAccount(this.#reader.createScope(), this.#accountId, anyTimeMs);
+    const query = this.session.fetchAccount(scope, this.#accountId, anyTimeMs);
     // With a known balance, the account exists and was readable, so such a refusal would only disable the checks.
-    return this.#balance === undefined ? ignoreErrorCodes(query, "unknown_account", "forbidden") : query;
+    return this.#balance === undefined && !needsProof ? ignoreErrorCodes(query, "unknown_account", "forbidden") : query;
   }
 
   /** Without an agreed balance, the first round relies on the two producers' entries alone. */
   async #fetchOpeningBalance(account: FinalAccount): Promise<bigint | undefined> {
     const { height } = this.#position;
+    if (isEmptyBefore(this.session, account, height)) return 0n;
     const query = fetchSummary(this.session, this.#reader.createScope(), account, {
       from_height: height,
       to_height: height,

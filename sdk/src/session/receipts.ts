@@ -151,7 +151,7 @@ function isPaymentOf({ outcome, transaction: { sender, operation } }: FinalOutco
   return isSigner && getAttemptState(outcome, 0) === "applied";
 }
 
-function getAttemptState(outcome: Outcome, attempt: number): UsedAttempt["state"] {
+export function getAttemptState(outcome: Outcome, attempt: number): UsedAttempt["state"] {
   if (outcome === "applied" || outcome === "unchanged") return "applied";
   return outcome === "cancelled" || attempt === attemptMax ? "cancelled" : "failed";
 }

@@ -6,7 +6,7 @@ import { PartialIdTrie } from "./id-trie.js";
 import { verifyNonceTree } from "./nonce-tree.js";
 import { verifyAccountLeaf } from "./proofs.js";
 
-const idSectionType = 0;
+export const idSectionType = 0;
 
 /** The states of ids whose proof was verified. A later block can have used an id that is `unused` or `failed`. */
 export interface FinalIds {

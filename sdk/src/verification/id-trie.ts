@@ -5,10 +5,10 @@ import { VerificationError } from "../errors.js";
 import { hashBytes, padBytes } from "../format/hash.js";
 import { attemptStates, type AttemptState, locateAttempt, type PaymentAttempt } from "../format/payment-id.js";
 
-const slotSize = 24;
+export const slotSize = 24;
 const slotBitCount = 8 * slotSize;
-const entrySize = slotSize + 16;
-const leafEntryCountMax = 8;
+export const entrySize = slotSize + 16;
+export const leafEntryCountMax = 8;
 const hashBlockSize = 64;
 const [emptyTag, hiddenTag, leafTag, branchTag] = [0, 1, 2, 3];
 
@@ -29,7 +29,16 @@ function createTrieError(reason: string): VerificationError {
   return new VerificationError("proof_invalid", `id_trie ${reason}`);
 }
 
-function getBit(bytes: Buffer, index: number): number {
+export function hashLeaf(entries: Buffer): string {
+  return hashBytes("id leaf", padBytes(entries, hashBlockSize * Math.ceil(entries.length / hashBlockSize)));
+}
+
+export function hashBranch(leftHash: string, rightHash: string, prefix: Buffer, prefixBitCount: number): string {
+  const fields = [Buffer.from(leftHash + rightHash, "hex"), prefix, Buffer.of(prefixBitCount)];
+  return hashBytes("id branch", Buffer.concat(fields, 2 * hashBlockSize));
+}
+
+export function getBit(bytes: Buffer, index: number): number {
   return (bytes.readUInt8(index >> 3) >> (7 - (index % 8))) & 1;
 }
 
@@ -59,8 +68,7 @@ function decodeTrie(hex: string): TrieNode | undefined {
     const entries = takeBytes(entryCount * entrySize);
     // An entry of zeros would hash like the padding.
     if (entries.subarray(-entrySize).every((byte) => byte === 0)) throw createTrieError("has an entry of zeros");
-    const paddedSize = hashBlockSize * Math.ceil(entries.length / hashBlockSize);
-    return { hash: hashBytes("id leaf", padBytes(entries, paddedSize)), entries };
+    return { hash: hashLeaf(entries), entries };
   }
 
   function readNode(prefixBitCountMin: number): TrieNode {
@@ -76,8 +84,7 @@ function decodeTrie(hex: string): TrieNode | undefined {
     }
     const prefix = padBytes(takeBytes(Math.ceil(prefixBitCount / 8)), slotSize);
     const [left, right] = [readNode(prefixBitCount + 1), readNode(prefixBitCount + 1)];
-    const fields = [Buffer.from(left.hash + right.hash, "hex"), prefix, Buffer.of(prefixBitCount)];
-    const hash = hashBytes("id branch", Buffer.concat(fields, 2 * hashBlockSize));
+    const hash = hashBranch(left.hash, right.hash, prefix, prefixBitCount);
     return { hash, branch: { prefix, prefixBitCount, children: [left, right] } };
   }
 

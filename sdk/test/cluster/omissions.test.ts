@@ -1,7 +1,16 @@
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { after, before, describe, test, type TestContext } from "node:test";
 
-import type { Client, OutcomeEntry, StatementPage, StatementRange, StreamedOutcome } from "../../src/index.js";
+import {
+  type Client,
+  createSigner,
+  findReservation,
+  type OutcomeEntry,
+  type StatementPage,
+  type StatementRange,
+  type StreamedOutcome,
+} from "../../src/index.js";
 import type { BatchResponse } from "../../src/transport/responses.js";
 import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
@@ -12,7 +21,7 @@ import {
   startMockProducer,
   withholdResponse,
 } from "../support/mock-producer.js";
-import { formatPosition, readStream, unknownRecipient } from "../support/wallets.js";
+import { createTransferOperation, formatPosition, readStream, unknownRecipient } from "../support/wallets.js";
 
 const account = 5;
 const creditCount = 30;
@@ -182,25 +191,42 @@ void describe("a producer that omits entries", () => {
     await assert.rejects(readEntries(await createClient(context, 2, [20], fault)), { code: "answer_unconfirmed" });
   });
 
+  const cancellingPair = omissions["a credit and a debit that cancel out"];
+
   test("as the only URL does not hide entries of an account that cancel out", async (context) => {
-    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"]);
-    const result = await readStream(client, { account }).then(
-      ({ length }) => length,
-      () => expected.length,
-    );
-    expectKnownFailure("an account that has not enabled its entry count has none", () => {
-      assert.equal(result, expected.length);
+    for (const indexes of [cancellingPair, omissions["the last entry, a failure"]]) {
+      const client = await createClient(context, 1, indexes, { pathPrefix: "/" });
+      const error = { code: "history_incomplete", message: /one of its ids/ };
+      await assert.rejects(readStream(client, { account }), error);
+      await assert.rejects(readEntries(client), error);
+    }
+  });
+
+  test("as the only URL does not disable a stream's checks by refusing the account's proof", async (context) => {
+    for (const code of ["forbidden", "unknown_account"]) {
+      const url = await startMockProducer(context, ({ path, forward }) =>
+        path.startsWith("/v1/accounts")
+          ? { status: 403, code, detail: "refused", retryable: false }
+          : forward(cluster.listUrls()[0]),
+      );
+      await assert.rejects(readStream(cluster.createClient({ urls: [url] }), { account }), { code });
+    }
+  });
+
+  test("as the only URL does not hide entries that cancel out from a resumed stream", async (context) => {
+    const client = await createClient(context, 1, cancellingPair);
+    const { length } = await readStream(client, { account, cursor: expected[0]?.cursor });
+    expectKnownFailure("only the whole history determines the root of an account's ids", () => {
+      assert.equal(length, expected.length - 1);
     });
   });
 
   test("does not hide entries that cancel out if a second URL agrees", async (context) => {
-    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"], {
-      hasAccomplice: true,
-      pathPrefix: "/",
-    });
-    const entryCount = (await readEntries(client)).length;
-    expectKnownFailure("two producers that agree confirm the statement of an account without an entry count", () => {
-      assert.equal(entryCount, expected.length);
+    const client = await createClient(context, 1, cancellingPair, { hasAccomplice: true, pathPrefix: "/" });
+    await assert.rejects(readEntries(client), { code: "history_incomplete" });
+    const { length } = await readEntries(client, { fromHeight: (expected[10] ?? assert.fail()).height });
+    expectKnownFailure("two producers that agree confirm a period of an account without an entry count", () => {
+      assert.equal(length, expected.length - 10);
     });
   });
 
@@ -226,9 +252,11 @@ void describe("a producer that omits entries", () => {
       (await readLastPage(client, { verify })).completeness,
       ...new Set((await readStream(client, { verify })).map(({ completeness }) => completeness)),
     ];
-    const client = await createClient(context, 1, omissions["a credit and a debit that cancel out"]);
-    assert.equal((await readLastPage(client)).completeness, "unconfirmed");
-    assert.ok((await readStream(client, { account })).every(({ completeness }) => completeness === "unconfirmed"));
+    const client = await createClient(context, 1, cancellingPair);
+    const { cursor, height: fromHeight } = expected[10] ?? assert.fail();
+    assert.equal((await readLastPage(client, { fromHeight })).completeness, "unconfirmed");
+    const outcomes = await readStream(client, { account, cursor });
+    assert.ok(outcomes.every(({ completeness }) => completeness === "unconfirmed"));
     assert.deepEqual(await listCompleteness(await createClient(context, 1, [])), [
       "unconfirmed",
       "unconfirmed",
@@ -310,4 +338,44 @@ void describe("an account that has an entry count", () => {
       code: "history_incomplete",
     });
   });
+});
+
+test("the only URL hides no entry that used a nonce or an id of the account", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start();
+  const [other, wallet] = [await cluster.createWallet(4), await cluster.createWallet(account)];
+  const selfLeg = { sender: account, recipient: account, minorUnits: 1n };
+  // Keys that end with a letter have one slot each, so the trie has branches.
+  const keys = Array.from({ length: 100 }, (_, index) => `key-${index}-a`);
+  await wallet.payBatch(keys.map((idempotencyKey) => ({ idempotencyKey, recipient: account, minorUnits: 1n })));
+  const cosigners = [await cluster.createCosigner(account, "cosigned")];
+  await other.payAtomically({ idempotencyKey: "deal", legs: [selfLeg], cosigners });
+  const request = { idempotencyKey: "reserve", recipient: 4, resolver: 4, minorUnits: 1n, validForMs: 3_600_000 };
+  const { transaction } = await wallet.reserve(request);
+  await other.voidReservation({ reservation: findReservation(transaction) ?? assert.fail() });
+  const operation = { ...createTransferOperation("nonce"), recipient: unknownRecipient };
+  await cluster.sendTransactions(account, [{ nonce: 7n, operation }]);
+
+  const outcomes = await readStream(await createOmittingClient(context, cluster, 1, []), { account });
+  assert.equal(outcomes.length, keys.length + 4);
+  for (const omitted of outcomes.slice(-5)) {
+    const client = await createOmittingClient(context, cluster, 1, [formatPosition(omitted)]);
+    await assert.rejects(readStream(client, { account }), { code: "history_incomplete", message: /one of its/ });
+  }
+
+  await context.test(
+    "the only URL hides no credit in the opening balance of a wallet that the genesis lacks",
+    async () => {
+      const registrar = await cluster.createWallet(0);
+      const ownerKey = createSigner(randomBytes(32)).publicKey;
+      const opening = await registrar.openAccount({ idempotencyKey: "open", ownerKey, currency: "USD" });
+      const recipient = opening.openedAccount ?? assert.fail();
+      const credit = await other.pay({ idempotencyKey: "credit", recipient, minorUnits: 2n });
+      const fault = { hidesInBalances: true, pathPrefix: "/" };
+      const client = await createOmittingClient(context, cluster, 1, [opening, credit].map(formatPosition), fault);
+      await assert.rejects(readStream(client, { account: recipient }), { code: "history_incomplete" });
+      await assert.rejects(client.readStatement(recipient).next(), { message: /before the account's opening/ });
+    },
+  );
 });

@@ -3,6 +3,7 @@
 #include "ledger/effects.hpp"
 #include "wallet/statement_balances.hpp"
 #include "wallet/statement_check.hpp"
+#include "wallet/used_key_check.hpp"
 #include "wallet/wallet.hpp"
 
 namespace proofledger {
@@ -38,8 +39,10 @@ tl::unexpected<Error> make_gap_error(const OutcomePosition& position) {
 
 class WalletStream : public OutcomeStream {
  public:
-  WalletStream(Client& client, AccountId account_id)
-      : OutcomeStream(client), wallet_(client, account_id, {}, client.get_settings().query_timeout) {}
+  WalletStream(Client& client, AccountId account_id, bool checks_used_keys)
+      : OutcomeStream(client), wallet_(client, account_id, {}, client.get_settings().query_timeout) {
+    if (checks_used_keys) used_keys_ = std::make_shared<UsedKeyCheck>(account_id);
+  }
 
  private:
   struct Progress {
@@ -71,7 +74,16 @@ class WalletStream : public OutcomeStream {
     Page page{.ends_round = !answer->next_cursor};
     for (std::span entries = answer->entries; page.outcomes.size() < entries.size();)
       PROOFLEDGER_RETURN_IF_ERROR(add_receipts(entries.subspan(page.outcomes.size()), page));
+    PROOFLEDGER_RETURN_IF_ERROR(check_used_keys(page));
     return page;
+  }
+
+  Status check_used_keys(const Page& page) {
+    if (!used_keys_) return {};
+    next_used_keys_ = page.outcomes.empty() ? used_keys_ : std::make_shared<UsedKeyCheck>(*used_keys_);
+    for (const StreamedOutcome& outcome : page.outcomes)
+      next_used_keys_->add_receipt(outcome.receipt.transaction, outcome.receipt.get_record().outcome);
+    return page.ends_round ? next_used_keys_->check_account(closing_state_.proof->proof.account) : Status();
   }
 
   /// Adds at least the first of `entries`.
@@ -97,6 +109,7 @@ class WalletStream : public OutcomeStream {
   }
 
   void accept_page() override {
+    used_keys_ = std::move(next_used_keys_);
     progress_ = std::move(next_progress_);
     if (progress_->query.cursor) return;
     progress_.reset();
@@ -110,6 +123,9 @@ class WalletStream : public OutcomeStream {
   /// Unset before the first page of a round.
   std::optional<Progress> progress_;
   std::optional<Progress> next_progress_;
+  /// Set if the stream began at block 1 with one producer. Only a page with outcomes copies it.
+  std::shared_ptr<UsedKeyCheck> used_keys_;
+  std::shared_ptr<UsedKeyCheck> next_used_keys_;
 };
 
 class LedgerStream : public OutcomeStream {
@@ -179,7 +195,8 @@ Result<std::unique_ptr<OutcomeStream>> OutcomeStream::open(Client& client, std::
   if (cursor) PROOFLEDGER_RETURN_IF_ERROR(check_outcome_cursor(client, *head, *cursor));
   std::unique_ptr<OutcomeStream> stream;
   if (account_id) {
-    stream = std::make_unique<WalletStream>(client, *account_id);
+    const bool has_whole_history = cursor && cursor->position <= OutcomePosition{1, 0};
+    stream = std::make_unique<WalletStream>(client, *account_id, has_whole_history && client.get_producer_count() == 1);
   } else {
     stream = std::make_unique<LedgerStream>(client);
   }

@@ -20,6 +20,12 @@ CompletenessCheck::CompletenessCheck(const AccountProofAnswer& opening, const Ac
       expected_count_(closing.proof.account.entry_count - opening.proof.account.entry_count),
       next_position_{opening.finality.headers.front().height + 1, 0} {}
 
+CompletenessCheck::CompletenessCheck(const AccountProofAnswer& closing)
+    : account_id_(closing.proof.account_id),
+      last_height_(closing.finality.headers.front().height),
+      closing_account_(closing.proof.account),
+      next_position_{1, 0} {}
+
 void CompletenessCheck::add_entry(const OutcomeEntry& entry) {
   extend_digest(entry_digest_, entry.position, entry.record, entry.operation);
 }
@@ -46,6 +52,7 @@ Status CompletenessCheck::add_receipts(const OutcomesAnswer& answer) {
                           position.index, position.height);
       }
       extend_digest(receipt_digest_, position, proof.records[index], transactions[index].operation);
+      if (!expected_count_) used_keys_.add_receipt(transactions[index], proof.records[index].outcome);
       ++receipt_count_;
       next_position_ = {position.height, position.index + 1};
     }
@@ -56,9 +63,11 @@ Status CompletenessCheck::add_receipts(const OutcomesAnswer& answer) {
 }
 
 Status CompletenessCheck::check_completeness() const {
-  if (receipt_count_ != expected_count_) {
+  if (!expected_count_) {
+    PROOFLEDGER_RETURN_IF_ERROR(used_keys_.check_account(closing_account_));
+  } else if (receipt_count_ != *expected_count_) {
     return make_error(error_code, "the entry_count of wallet {} rose by {}, but the producers sent {} receipts",
-                      account_id_, expected_count_, receipt_count_);
+                      account_id_, *expected_count_, receipt_count_);
   }
   if (entry_digest_ == receipt_digest_) return {};
   return make_error(error_code, "the entries of the statement differ from its {} receipts", receipt_count_);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api/messages.hpp"
+#include "wallet/used_key_check.hpp"
 
 namespace proofledger {
 
@@ -10,6 +10,10 @@ class CompletenessCheck {
  public:
   /// Both proofs are verified, are of one account, and have an entry_count.
   CompletenessCheck(const AccountProofAnswer& opening, const AccountProofAnswer& closing);
+  /// For a statement from block 1 to the verified `closing`. UsedKeyCheck replaces the count, and proves less.
+  explicit CompletenessCheck(const AccountProofAnswer& closing);
+
+  bool has_entry_count() const { return expected_count_.has_value(); }
 
   /// Takes the statement's entries, in order.
   void add_entry(const OutcomeEntry& entry);
@@ -25,7 +29,10 @@ class CompletenessCheck {
  private:
   AccountId account_id_;
   Height last_height_;
-  uint64_t expected_count_;
+  std::optional<uint64_t> expected_count_;
+  // Used without expected_count_.
+  UsedKeyCheck used_keys_{account_id_};
+  Account closing_account_;
   uint64_t receipt_count_ = 0;
   /// Every receipt so far is below it.
   OutcomePosition next_position_;

@@ -50,7 +50,7 @@ struct StatementSource {
   StatementQuery query;
   StatementFormatter formatter;
   std::optional<Amount> proven_opening_balance;
-  /// Set if the statement lies between two proofs with an entry count.
+  /// Set if the statement lies between two proofs with an entry count, or is the whole history from one endpoint.
   std::optional<CompletenessCheck> completeness;
   /// Set if the opening and the closing proof have the same height.
   bool opens_at_latest_proof = false;
@@ -131,6 +131,7 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
   if (ends_at_proof) proven.closing_balance = session.state.account.balance;
   PROOFLEDGER_RETURN_IF_ERROR(check_statement_balances(*page, proven));
   const bool is_confirmed = session.client->get_producer_count() > 1;
+  const bool is_complete = completeness && completeness->has_entry_count();
   // Without an end, the range ends at the proof, which may precede --from.
   const bool begins_later = ends_at_proof && page->first_height > page->last_height;
   boost::json::object summary{{"wallet", query.account_id},
@@ -142,11 +143,11 @@ Result<boost::json::object> read_statement(const StatementSource& source, const 
                               {"closing_balance", session.format_amount(page->closing_balance)},
                               {"is_opening_balance_proven", proven.opening_balance.has_value()},
                               {"is_closing_balance_proven", ends_at_proof},
-                              {"is_completeness_proven", completeness.has_value()},
+                              {"is_completeness_proven", is_complete},
                               {"is_confirmed_by_second_producer", is_confirmed && !source.opens_at_latest_proof},
                               {"entry_count", check.get_entry_count()}};
   if (!is_confirmed && !(proven.opening_balance && ends_at_proof)) summary["has_unconfirmed_balance"] = true;
-  if (!is_confirmed && !completeness && !source.opens_at_latest_proof)
+  if (!is_confirmed && !is_complete && !source.opens_at_latest_proof)
     print_progress("with one endpoint and no entry count, nothing shows that this statement omits no entry");
   if (estimated_time_count != 0) summary["estimated_time_count"] = estimated_time_count;
   if (covering_range) {
@@ -313,8 +314,13 @@ Result<CommandOutput> run_statement(const StatementOptions& options, bool prints
                           .includes_currencies = true},
                          {account_id, session->state.currency, registry->proof.registry}};
   if (!*from && account_id >= session->client->get_chain().genesis.account_count) source.proven_opening_balance = 0;
-  if (!options.opening_proof_file.empty())
+  // A checkpoint rejects the earliest receipts.
+  const bool has_all_receipts = !session->client->get_settings().checkpoint && session->state.proof;
+  if (!options.opening_proof_file.empty()) {
     PROOFLEDGER_RETURN_IF_ERROR(apply_opening_proof(options.opening_proof_file, source));
+  } else if (!*from && !*end && has_all_receipts && session->client->get_producer_count() == 1) {
+    source.completeness.emplace(*session->state.proof);
+  }
   Result<CommandOutput> output = !options.camt_file.empty() ? write_camt_statement(source, options)
                                  : options.csv_file.empty() ? print_statement(source, prints_json)
                                                             : write_csv_statement(source, options.csv_file);

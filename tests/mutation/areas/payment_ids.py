@@ -87,7 +87,7 @@ MUTATIONS = [
     disable_condition("entry-count-hidden", DIRECTORY + "account.cpp",
                       "find_section(account.sections, type)",
                       select_test("EntryCount", "WitnessCannotReplaceTheCountByItsHash")),
-    disable_condition("entry-count-receipts", COMPLETENESS, "receipt_count_ != expected_count_",
+    disable_condition("entry-count-receipts", COMPLETENESS, "receipt_count_ != *expected_count_",
                       [Test("wallet_tests", "CompletenessCheckTest.RejectsOmissionsThatCancelOut")]),
     disable_condition("entry-count-distinct", COMPLETENESS, "position < next_position_",
                       [Test("wallet_tests", "CompletenessCheckTest.RejectsARepeatedOrForeignReceipt")]),
