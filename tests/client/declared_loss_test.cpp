@@ -147,9 +147,25 @@ TEST_F(DeclaredLossTest, OnlyProducerNeedsNoLinkFarBelowTheLock) {
 TEST_F(DeclaredLossTest, NewClientTakesNoLostReceiptBeforeTheDeclaration) {
   declare_loss();
   head = client->ledger.prove_registry();
+  expect_no_lost_receipt();
+  expect_surviving_receipt();
+}
+
+TEST_F(DeclaredLossTest, SilentProducersDoNotHideAnOldReceiptBeforeTheDeclaration) {
+  declare_loss();
+  head = client->ledger.prove_registry();
+  client->simulator.run_for(2s);
+  ASSERT_TRUE(client->run_query(HeadQuery{make_test_hash(1)}));
+  for (const uint32_t index : {1U, 2U, 3U}) client->get_producer_host(index).pause();
+  EXPECT_EQ(get_error_code(client->run_query(LookupQuery{{0, 0}}, 0)), "ok");
+}
+
+TEST_F(DeclaredLossTest, OnlyProducerReplaysNoLostReceiptBeforeTheDeclaration) {
+  declare_loss({0});
+  head = client->ledger.prove_registry();
   replay_lost_receipt();
   const std::string code = get_error_code(client->run_query(LookupQuery{{0, 1}}, 0));
-  expect_known_failure("the C++ client compares no header hashes until a generation declares the loss",
+  expect_known_failure("the C++ client links no header of its only producer until a generation declares the loss",
                        [&] { EXPECT_NE(code, "ok"); });
 }
 

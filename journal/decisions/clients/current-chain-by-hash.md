@@ -17,8 +17,8 @@ the call has just signed. Evidence is `parent_hash` links, or the same hash from
 | `lock_header_hash` as a known hash | Use it; do not | Not used. Governance signs it, and a recovery that was drafted elsewhere names another chain's header. |
 
 **The C++ client goes less far.** It needs hashes for every certificate that precedes the last generation, whatever the lock, and for no other. Its verifier also serves submissions at full load, and cannot tell
-a new signature from a replayed one, so the whole rule would put a head query before every block's receipts. That was not tried. So a lying producer can still give a new C++ client a receipt that an *undeclared* rollback lost:
-`DeclaredLossTest.NewClientTakesNoLostReceiptBeforeTheDeclaration` is an expected failure.
+a new signature from a replayed one, so the whole rule would put a head query before every block's receipts. That was not tried. So a lying producer could still give a new C++ client a receipt that an *undeclared* rollback lost,
+until [a later fix](../../bugs/sdk/old-lost-receipt-replayed.md) narrowed that in both clients.
 
 **Cost.** In the SDK, each run of old blocks takes a header query at two producers, or a link at one, and those count against a token's quota. A read whose proof is above the head takes a second head query.
 A chain that is lower than the client's head without a new generation stops it after `attemptTimeoutMs`, where a later view used to stop it at once. No format or protocol changed.

@@ -223,6 +223,11 @@ export class ChainTracker {
     await Promise.all([...proofs].map((finality) => this.acceptBlock(producer, finality)));
   }
 
+  /** Returns false if only its certificate supports an accepted receipt, so that a rollback may have lost it. */
+  isLinked({ height }: FinalOutcome): boolean {
+    return this.#getAncestry().findHash(height) !== undefined;
+  }
+
   /** Returns whether the head's chain never had the generation that the transaction names, or has ended it below its block. */
   hasLostGeneration({ height, receipt: { transaction } }: FinalOutcome): boolean {
     const [head, { generation }] = [this.getHead(), transaction];

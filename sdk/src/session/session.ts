@@ -1,6 +1,7 @@
 import { ignoreErrorCodes, VerificationError } from "../errors.js";
-import type { AccountMode } from "../format/account.js";
+import type { AccountMode, NonceRange } from "../format/account.js";
 import { formatAmount } from "../format/text.js";
+import { getRecordedNonces } from "../format/transaction.js";
 import { type BatchProgress, Deadline } from "../transport/deadline.js";
 import { PageLimit } from "../transport/page-limit.js";
 import { hedgeDelayMs, type ProducerPool } from "../transport/producer-pool.js";
@@ -16,7 +17,8 @@ import {
   verifyAccountProof,
 } from "../verification/proofs.js";
 import { AccountCache, createImportError } from "./account-cache.js";
-import { ChainTracker, createHandoverSource } from "./chain-tracker.js";
+import { LostProofError } from "./ancestry.js";
+import { anyTimeMs, ChainTracker, createHandoverSource } from "./chain-tracker.js";
 import { type NonceKey, type PaymentKey, type UsedAttempt, VerifiedResponse } from "./receipts.js";
 
 /**
@@ -180,7 +182,22 @@ export class Session {
     );
     const outcomes = statuses.filter((status) => status.status === "final");
     await this.tracker.acceptReceipts(producer, outcomes);
+    await this.#checkUsedNonces(producer, outcomes);
     return statuses;
+  }
+
+  /** Throws if no header hash confirms a receipt, and the current state shows its nonce as unused. */
+  async #checkUsedNonces(producer: Producer, outcomes: FinalOutcome[]): Promise<void> {
+    const accounts = new Map<number, FinalAccount>();
+    for (const { height, transaction } of outcomes.filter((outcome) => !this.tracker.isLinked(outcome))) {
+      const { sender } = transaction;
+      const account = accounts.get(sender) ?? (await this.fetchAccount(this.createScope(), sender, anyTimeMs));
+      accounts.set(sender, account);
+      const nonce = BigInt(getRecordedNonces(transaction).first);
+      const hasNonce = ({ first, last }: NonceRange) => BigInt(first) <= nonce && nonce <= BigInt(last);
+      if (nonce >= account.nextNonce && !account.usedNonces.some(hasNonce) && !account.omittedNonces.some(hasNonce))
+        throw new LostProofError(producer, height);
+    }
   }
 
   async #queryPayments(producer: Producer, keys: PaymentKey[], heightMin: number): Promise<PaymentState[]> {

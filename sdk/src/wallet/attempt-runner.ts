@@ -1,5 +1,6 @@
 import { hasErrorCode, LostBlockError, toError, VerificationError } from "../errors.js";
 import type { PaymentAttempt } from "../format/payment-id.js";
+import { LostProofError } from "../session/ancestry.js";
 import { ImportConflictError, type UsedAttempt } from "../session/receipts.js";
 import { type CallScope, type PaymentState, type Session, statusRowCountMax } from "../session/session.js";
 import type { Signer } from "../signer.js";
@@ -121,9 +122,14 @@ export class AttemptRunner {
     }
     // The call's own failure was the last attempt during the call, but an earlier one's proof can be old.
     const isOwn = ownVersion !== undefined;
-    if (used.state !== "failed" || (isOwn && isLast)) return { ...used, isOwn };
-    // The head is at or above the receipt, so the id is used.
-    const last = (await this.fetchLastAttempt(scope, id)) as LastAttempt;
+    const needsIdProof = used.state === "failed" ? !(isOwn && isLast) : !isOwn && !tracker.isLinked(used.usage);
+    if (!needsIdProof) return { ...used, isOwn };
+    // The head is at or above the receipt, so the id is used unless a rollback has lost it.
+    const last = await this.fetchLastAttempt(scope, id);
+    if (last === undefined) {
+      pool.reportFailure(producer);
+      return new LostProofError(producer, used.usage.height);
+    }
     return { ...last, isOwn: isOwn && last.attempt === used.attempt };
   }
 

@@ -198,9 +198,35 @@ void describe("after a rollback of every disk, which no generation declares", ()
   test("the only URL cannot replay a lost receipt that is over 128 blocks old", async (context) => {
     await cluster.advanceChain(Number(lostStatus.proofs[0]?.finality.headers[0]?.height) + 130);
     const urls = [await startMockProducer(context, replayLostBlock)];
-    const code = await getResultCode(cluster.createClient({ urls }).getStatus({ sender: 3, nonce: 0n }));
+    const status = cluster.createClient({ urls, timeoutMs: 5000 }).getStatus({ sender: 3, nonce: 0n });
+    await assert.rejects(status, { code: "timeout", message: /restore has lost/ });
+  });
+
+  test("the only URL cannot answer a repeated key with a lost receipt that is over 128 blocks old", async (context) => {
+    await cluster.advanceChain(lostPayment.height + 130);
+    const { transaction, proof } = lostPayment.receipt;
+    let replayCount = 0;
+    const url = await startMockProducer(context, ({ path, forward }) =>
+      path.startsWith("/v1/transactions/batch") && replayCount++ === 0
+        ? { results: [{ ...lostStatus.results[0], proof_index: 0, record_index: 0, transaction }], proofs: [proof] }
+        : forward(cluster.listUrls()[0]),
+    );
+    const wallet = await cluster.createWallet(12, cluster.createClient({ urls: [url] }));
+    assert.ok((await wallet.pay(createRequest("lost"))).height > lostPayment.height + 128);
+    await assertPaidTotal(wallet, 1n);
+  });
+
+  test("the only URL cannot confirm a lost receipt that is over 128 blocks old", async (context) => {
+    await cluster.advanceChain(lostPayment.height + 130);
+    const url = await startMockProducer(context, ({ path, forward }) =>
+      path.startsWith(`/v1/headers?from_height=${lostPayment.height}&`)
+        ? lostPayment.receipt.proof.finality
+        : forward(cluster.listUrls()[0]),
+    );
+    const confirmation = cluster.createClient({ urls: [url] }).confirmReceipt(lostPayment.receipt);
+    const code = await confirmation.then(() => "confirmed", getErrorCode);
     expectKnownFailure("one URL links no old block whose certificate no generation voids", () => {
-      assert.notEqual(code, "applied");
+      assert.notEqual(code, "confirmed");
     });
   });
 

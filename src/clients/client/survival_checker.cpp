@@ -10,6 +10,7 @@ namespace {
 // For one check.
 constexpr size_t other_producer_count_max = 3;
 constexpr size_t range_count_max = 16;
+constexpr size_t shared_check_response_count_max = 1024;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ void SurvivalChecker::query_head(AnswerHandler on_answer) {
 
 AnswerHandler SurvivalChecker::observe_head(AnswerHandler on_answer) {
   return [this, outage_count = outage_count_, on_answer = std::move(on_answer)](Result<Answer> answer) {
+    if (!has_head_) first_head_height_ = dependencies_.verifier.get_head_height();
     has_head_ |= answer && outage_count == outage_count_;
     on_answer(std::move(answer));
   };
@@ -72,8 +74,47 @@ std::map<Height, Hash> SurvivalChecker::list_unconfirmed_headers(const ClientRes
   return headers;
 }
 
+const BlockReference* SurvivalChecker::find_old_receipt_block(const ClientResponse& response) const {
+  const auto* notice = std::get_if<ReceiptNotice>(&response);
+  const auto* answer = std::get_if<QueryResponse>(&response);
+  const auto* lookup = answer != nullptr ? std::get_if<LookupAnswer>(&answer->answer) : nullptr;
+  if (!has_head_ || (notice == nullptr && (lookup == nullptr || !lookup->receipt))) return nullptr;
+  const BlockReference& tip =
+      (notice != nullptr ? notice->proof : lookup->receipt->proof).finality.certificate.vote.justify_tip;
+  const bool needs_check = tip.height <= first_head_height_ && dependencies_.pool.get_indexes().size() > 1 &&
+                           dependencies_.verifier.find_confirmed_hash(tip.height) != tip.header_hash;
+  return needs_check ? &tip : nullptr;
+}
+
+Survival SurvivalChecker::advance_receipt_check(uint32_t producer_index, ResponseQueue& queue) {
+  const DeferredResponse& first = queue.responses.front();
+  const BlockReference* tip = find_old_receipt_block(first.response);
+  // The verifier itself rejects a block that a generation may have lost.
+  if (tip == nullptr || first.check) return Survival::confirmed;
+  if (dependencies_.verifier.find_confirmed_hash(tip->height)) return Survival::lost;
+  if (!first.receipt_check) {
+    std::map<Height, Hash> headers;
+    for (const DeferredResponse& deferred : queue.responses | std::views::take(shared_check_response_count_max)) {
+      const BlockReference* block = find_old_receipt_block(deferred.response);
+      // A check covers only its lowest ranges, which must include the first response.
+      if (block != nullptr && block->height >= tip->height) headers.emplace(block->height, block->header_hash);
+    }
+    const std::shared_ptr<Check> check = ask_other_producers(producer_index, headers);
+    for (DeferredResponse& deferred : queue.responses | std::views::take(shared_check_response_count_max)) {
+      const BlockReference* block = find_old_receipt_block(deferred.response);
+      if (block != nullptr && check->targets.contains(block->height)) deferred.receipt_check = check;
+    }
+  }
+  const Check& check = *first.receipt_check;
+  if (check.pending_query_count != 0 && dependencies_.runtime.scheduler.get_time() < check.deadline)
+    return Survival::unconfirmed;
+  return check.is_contradicted ? Survival::lost : Survival::confirmed;
+}
+
 bool SurvivalChecker::defer_response(uint32_t producer_index, ClientResponse& response, size_t encoded_size) {
-  if (!needs_head(response) && list_unconfirmed_headers(response).empty()) return false;
+  if (!needs_head(response) && list_unconfirmed_headers(response).empty() &&
+      find_old_receipt_block(response) == nullptr)
+    return false;
   ResponseQueue& queue = queues_[producer_index];
   const size_t charged_size = encoded_size + sizeof(DeferredResponse);
   if (queue.encoded_size + charged_size <= deferred_size_max_per_producer) {
@@ -91,9 +132,17 @@ void SurvivalChecker::release_responses() {
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [producer_index, queue] = *entry;
     while (!queue.responses.empty() && advance_check(producer_index, queue.responses.front())) {
+      const Survival survival = advance_receipt_check(producer_index, queue);
+      if (survival == Survival::unconfirmed) break;
       DeferredResponse deferred = std::move(queue.responses.front());
       queue.responses.pop_front();
       queue.encoded_size -= deferred.encoded_size;
+      if (survival == Survival::lost) {
+        // A submission moves to the next producer after its attempt_timeout.
+        auto* answer = std::get_if<QueryResponse>(&deferred.response);
+        if (answer == nullptr) continue;
+        answer->answer = QueryError{"answer_unconfirmed", "another producer has a different header for the receipt"};
+      }
       dependencies_.on_response(producer_index, std::move(deferred.response));
     }
     entry = queue.responses.empty() ? queues_.erase(entry) : std::next(entry);

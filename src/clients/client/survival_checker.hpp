@@ -9,6 +9,9 @@ namespace proofledger {
 /// An outcome waits for a head, which lists the generations. A header with Survival::unconfirmed waits until another
 /// producer has the same one, or until its own producer links it to a confirmed header. If no other producer has its
 /// height, FinalityVerifier::is_far_below_locks() replaces that link.
+///
+/// A rollback that no generation declares voids no certificate. So the receipt of a submission or of a LookupQuery also
+/// waits for other producers if it is not above the first head, and is discarded if they have only another header.
 class SurvivalChecker {
  public:
   /// Limits the download for one link to about 20 MB.
@@ -59,6 +62,8 @@ class SurvivalChecker {
     ClientResponse response;
     size_t encoded_size = 0;
     std::shared_ptr<Check> check;
+    /// For find_old_receipt_block(). Several responses share it.
+    std::shared_ptr<Check> receipt_check;
   };
   struct ResponseQueue {
     std::deque<DeferredResponse> responses;
@@ -68,6 +73,10 @@ class SurvivalChecker {
   void query_head(AnswerHandler on_answer);
   bool needs_head(const ClientResponse& response) const;
   std::map<Height, Hash> list_unconfirmed_headers(const ClientResponse& response) const;
+  /// Returns null unless the response has a receipt whose header other producers must be asked for.
+  const BlockReference* find_old_receipt_block(const ClientResponse& response) const;
+  /// Returns the result for the first response of `queue`, which is `unconfirmed` while it waits.
+  Survival advance_receipt_check(uint32_t producer_index, ResponseQueue& queue);
   /// Returns true if `deferred` waits no longer.
   bool advance_check(uint32_t producer_index, DeferredResponse& deferred);
   std::shared_ptr<Check> ask_other_producers(uint32_t producer_index, const std::map<Height, Hash>& headers);
@@ -84,6 +93,8 @@ class SurvivalChecker {
   /// By producer index.
   std::map<uint32_t, ResponseQueue> queues_;
   bool has_head_ = false;
+  /// Of the head that set has_head_.
+  Height first_head_height_ = 0;
   bool is_head_requested_ = false;
   /// Counts the times that over a third of the connections were lost.
   uint64_t outage_count_ = 0;
