@@ -4,9 +4,10 @@ import { dirname, join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { hashHeader } from "../../src/format/chain.js";
-import { createSigner, getApprovalMessage, type Signer } from "../../src/index.js";
+import { type ClientOptions, createSigner, getApprovalMessage, type Signer } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, saveScreenshot, waitForResult } from "../support/browser.js";
 import { Cluster, proofledgerPath, waitUntil } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import { createProblem, startMockProducer, withholdResponse } from "../support/mock-producer.js";
 import { getResultCode, readStream } from "../support/wallets.js";
 
@@ -156,7 +157,8 @@ test("a key recovery's due time includes a pause before the request, and the mar
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   // The restart ends the clock offset, which pauses the chain for a day.
-  process.env.LD_PRELOAD = join(dirname(proofledgerPath), "../tests/faults/libsystem_faults.so");
+  const faultLibraryPath = join(dirname(proofledgerPath), "../tests/faults/libsystem_faults.so");
+  process.env.LD_PRELOAD = faultLibraryPath;
   process.env.PROOFLEDGER_CLOCK_OFFSET_SECONDS = "-86400";
   await cluster.start().finally(() => delete process.env.LD_PRELOAD);
   await cluster.runCommand("cluster", "down");
@@ -172,29 +174,68 @@ test("a key recovery's due time includes a pause before the request, and the mar
   // That of the proof profile `dev`.
   const marginMs = 10_008;
   const expectedMs = Number(receipt.proof.finality.headers[0]?.timestamp_ms) + delayMs + marginMs;
-  for (const { recovery, proof } of [await owner.getAccount(), await cluster.createClient().getAccount(20)]) {
+  const [firstUrl, secondUrl] = cluster.listUrls() as [string, string];
+  const soleClient = cluster.createClient({ urls: [firstUrl] });
+  const soleWallet = await cluster.createWallet(20, soleClient);
+  for (const { recovery, proof } of [await soleWallet.getAccount(), await soleClient.getAccount(20)]) {
     assert.equal(Number(recovery?.request?.due_time_ms), expectedMs);
     assert.ok(Number(proof.proof.account.controls?.recovery?.request?.due_time_ms) < expectedMs - 86_000_000);
   }
 
+  let checkpoint: string | undefined;
   await context.test("and is a lower bound if the request's header is pruned or precedes the checkpoint", async () => {
     await cluster.runCommand("cluster", "add", "validator");
     const { handovers } = (await owner.pay({ idempotencyKey: "invoice-1", recipient: 21, amount: "1" })).receipt;
-    const checkpoint = `1:${hashHeader(handovers?.[0]?.finality.headers[0] ?? assert.fail())}`;
+    checkpoint = `1:${hashHeader(handovers?.[0]?.finality.headers[0] ?? assert.fail())}`;
     const requestHeight = receipt.proof.finality.headers[0]?.height ?? assert.fail();
     const startPrunedUrl = (url: string) =>
       startMockProducer(context, ({ path, forward }) =>
-        path.includes(`from_height=${requestHeight}&`) ? createProblem("pruned") : forward(url),
+        path.includes(`from_height=${requestHeight}&`) || path === "/v1/status"
+          ? createProblem("pruned")
+          : forward(url),
       );
-    const [firstUrl, secondUrl] = cluster.listUrls() as [string, string];
     const prunedUrls = [await startPrunedUrl(firstUrl), await startPrunedUrl(secondUrl)] as const;
     const silentUrl = await startMockProducer(context, withholdResponse);
-    for (const options of [{ checkpoint }, { urls: [prunedUrls[0]] }, { urls: [...prunedUrls, silentUrl] }]) {
+    for (const options of [
+      { checkpoint, urls: [firstUrl] },
+      { urls: [prunedUrls[0]] },
+      { urls: [...prunedUrls, silentUrl] },
+    ]) {
       const { recovery, proof } = await cluster.createClient(options).getAccount(20);
       const activeDueTimeMs = Number(proof.proof.account.controls?.recovery?.request?.due_time_ms);
       assert.equal(Number(recovery?.request?.due_time_ms), activeDueTimeMs + marginMs);
     }
     const { recovery } = await cluster.createClient({ urls: [prunedUrls[0], secondUrl] }).getAccount(20);
     assert.equal(Number(recovery?.request?.due_time_ms), expectedMs);
+  });
+
+  await cluster.runCommand("cluster", "down");
+  process.env.LD_PRELOAD = faultLibraryPath;
+  process.env.PROOFLEDGER_CLOCK_OFFSET_SECONDS = "86400";
+  await cluster.runCommand("cluster", "up").finally(() => delete process.env.LD_PRELOAD);
+  const fetchDelayDays = async (options: Partial<ClientOptions>) => {
+    const { recovery } = await cluster.createClient(options).getAccount(20);
+    return Math.round((Number(recovery?.request?.due_time_ms) - expectedMs) / 86_400_000);
+  };
+  const readOffsetMs = async (url: string) =>
+    ((await (await fetch(`${url}/v1/status`)).json()) as { recovery_time_offset_ms?: number }).recovery_time_offset_ms;
+  for (const url of cluster.listUrls())
+    await waitUntil(async () => ((await readOffsetMs(url)) ?? 0) > 1.5 * 86_400_000);
+
+  await context.test("and includes a pause after the request, which one of two URLs cannot overstate", async () => {
+    const lyingUrl = await startMockProducer(context, ({ path, forward }) =>
+      path === "/v1/status" ? { recovery_time_offset_ms: 10 ** 12 } : forward(firstUrl),
+    );
+    const attemptTimeoutMs = 30_000;
+    for (const options of [{}, { checkpoint }, { urls: [lyingUrl, secondUrl] }])
+      assert.equal(await fetchDelayDays({ ...options, attemptTimeoutMs }), 1);
+    assert.equal(await fetchDelayDays({ urls: [lyingUrl] }), 0);
+  });
+
+  await context.test("and includes a pause after the request with one URL", async () => {
+    const delayDays = await fetchDelayDays({ urls: [firstUrl] });
+    expectKnownFailure("no header proves the pauses", () => {
+      assert.equal(delayDays, 1);
+    });
   });
 });
