@@ -49,3 +49,6 @@ attestations would need no further signature, but 8 signers of 16 meet a read qu
 **Test.** `ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyingLeader` and `ClientQueries.AcceptsNoStateBelowAVerifiedHeader` cover the first fix, and `CurrentReadTest.ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal` the second.
 It stops the honest holders' verification at the event that sends the certificate, on an idle chain, and asserts that none has the block after the read. So the
 order of events does not depend on the schedule: before the fix, it failed with each of 100 seeds. The same steps with an honest leader passed with all of them.
+
+**A reader without a height.** `ReadWithoutAHeightCoversACertificateThatALyingLeaderHandsOut` remains an expected failure. A client cannot fix it: in the two runs above it reaches the same nodes as the honest holders,
+and gets the same answers. Nor can a timeout, since the leader can finalize the block at any time during a halt. The first attempt is the only other choice, and ends reads in a halt.

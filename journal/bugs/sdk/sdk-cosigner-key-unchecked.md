@@ -15,3 +15,9 @@ A cosigner that is not in the mode `ids` is refused with `import_required`, sinc
 
 **Limit.** A token that cannot read the cosigner's account cannot check its key. Refusing those exchanges would end every one between customers with their own tokens, so the cosigner's service must check the status before it signs.
 One `forbidden` counts as that if no URL has served the account within two `attemptTimeoutMs`.
+
+**A failed attempt.** A prototype refused every cosigner whose account the token cannot read. The expected failure then held, but two tests of ordinary use in `currencies.test.ts` failed, on a chain without any import:
+a customer's exchange with a provider, and an issuer's redemption. It was dropped. No client can refuse more narrowly, because producers give such a token the same `forbidden` for a wallet with unmatched payments and for one without.
+Both tests hold the cosigner's key in the process, so a refusal only for local keys would break them too.
+
+A producer could tell the two apart. That would show every token which wallets have unmatched payments, and a refusal would stop those wallets' exchanges for good, also where their service does check the key. It was not built.

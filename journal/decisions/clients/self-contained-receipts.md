@@ -11,3 +11,11 @@
 | An option for short files | It is a new feature, and leaves the default as it is. |
 
 `ReceiptFileHasNoHandoverBeforeTheCheckpoint` remains an expected failure. Smaller hand-overs would be the fix that loses no evidence.
+
+## A measured attempt
+
+On a real cluster, three changes each added a validator, and a receipt file was then cut down to its last hand-over, as the test asks. With the genesis, this version and 0.3.0 both accepted the whole file, and both
+refused the short one with `epoch_mismatch`. A new format could not help such a verifier either: without the omitted certificates, nothing connects the last epoch's keys to the genesis, and anybody can write that file with keys of their own.
+
+The gain would be small too. Without indentation, each hand-over had 1,338 bytes of finality proof and 515 of delta, and a validator takes 452 in a membership. So 52 finality proofs are about 0.1 MB of the 1.7, and the rest is deltas.
+A checkpoint is only a hash, so a short file must carry its whole membership, which has every member that those deltas added and that is still there. Only removed members and the finality proofs would be saved.
