@@ -44,11 +44,12 @@ class MemoryObjectStore final : public ObjectStore {
     return {};
   }
 
-  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+  Result<std::vector<std::string>> list_objects_after(const std::string& prefix,
+                                                      const std::string& previous_key) override {
     const std::lock_guard lock(mutex_);
     std::vector<std::string> names;
     for (const auto& [key, content] : objects) {
-      if (key.starts_with(prefix)) names.push_back(key.substr(prefix.size()));
+      if (key.starts_with(prefix) && key > previous_key) names.push_back(key.substr(prefix.size()));
     }
     return check_availability().map([&] { return names; });
   }

@@ -146,7 +146,7 @@ TEST_F(ShippingTest, GenerationWithoutAHeadNeedsAChoice) {
     EXPECT_EQ(download({.head = holder.get_name(height)}).value().last_header.height, height);
 }
 
-TEST_F(ShippingTest, StartWhoseHeadWasNeverWrittenDiffersFromOneWhoseHeadIsLost) {
+TEST_F(ShippingTest, StartWithoutAHeadNeedsAChoiceAfterAFailureAtAnyWrite) {
   holder.append_blocks(10);
   holder.start_generation({.number = 7, .lock_height = 10});
   const std::array generations{Generation{7}};
@@ -160,7 +160,13 @@ TEST_F(ShippingTest, StartWhoseHeadWasNeverWrittenDiffersFromOneWhoseHeadIsLost)
       ASSERT_TRUE(!has_own_head || shipper.ship_next_blocks(10, generations));
       get_store().remaining_write_count = write_count;
       EXPECT_FALSE(shipper.ship_next_blocks(11, generations));
-      EXPECT_EQ(download().value().last_header.height, write_count < 4 ? 10 : 11);
+      // A store with the start and no head equals one that has lost that head, with its marker or its run.
+      if (write_count == 0 || write_count == 4) {
+        EXPECT_EQ(download().value().last_header.height, write_count == 0 ? 10 : 11);
+      } else {
+        EXPECT_THAT(download().error().message, testing::HasSubstr(format_header_name(holder.get_name(10))));
+        EXPECT_EQ(download({.head = holder.get_name(10)}).value().last_header.height, 10);
+      }
       ASSERT_EQ(shipper.ship_next_blocks(11, generations).value(), 11);
       get_store().objects.erase(shipper.get_head_key());
       EXPECT_EQ(get_error_code(download()), "history_forked");

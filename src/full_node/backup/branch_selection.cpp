@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "objects/chain_heads.hpp"
 #include "objects/generation_starts.hpp"
 #include "objects/object_reads.hpp"
 
@@ -37,21 +36,6 @@ Status collect_heads(const ObjectStores& stores, const ObjectKeys& keys, ChainHe
 bool contains_header(const HeaderRun& run, const HeaderName& name) {
   const Height index = name.height - run.entries.front().header.height;
   return index < run.entries.size() && make_header_name(run.entries[index].header) == name;
-}
-
-/// The result keeps the last run that it has read, and refers to the arguments.
-BranchHeaderReader make_header_reader(const ObjectStores& stores, const ObjectKeys& keys, const Branch& branch) {
-  return [&, run = HeaderRun()](Height height) mutable -> Result<BlockHeader> {
-    if (run.entries.empty() || height - run.entries.front().header.height >= run.entries.size()) {
-      const auto name = std::ranges::lower_bound(branch.run_names, height, {}, &HeaderName::height);
-      auto next_run = read_header_run(stores, keys, *name);
-      PROOFLEDGER_RETURN_IF_ERROR(next_run);
-      if (height < next_run->entries.front().header.height)
-        return make_error("object_damaged", "{} was replaced during the download", keys.get_run_key(*name));
-      run = std::move(*next_run);
-    }
-    return run.entries[height - run.entries.front().header.height].header;
-  };
 }
 
 /// Returns the name of `head`, with what an operator needs to choose between two heads.
@@ -109,32 +93,11 @@ Result<Branch> read_newest_branch(const ObjectStores& stores, const ChainContext
   }
 }
 
-using RunNames = std::map<HeaderName, ObjectStores, std::greater<>>;
-
-/// Returns the stores that have each run above `height`, up to the first segment without a run.
-Result<RunNames> list_runs_above(const ObjectStores& stores, const ObjectKeys& keys, Height height) {
-  RunNames runs;
-  for (const auto& store : stores) {
-    for (Height segment_height = height + 1;; segment_height += object_segment_height_count) {
-      const auto texts = store->list_objects(keys.get_run_prefix(segment_height));
-      PROOFLEDGER_RETURN_IF_ERROR(texts);
-      if (texts->empty()) break;
-      for (const std::string& text : *texts) {
-        if (const auto name = parse_header_name(text); name && name->height > height) runs[*name].push_back(store);
-      }
-    }
-  }
-  return runs;
-}
-
 /// Returns the names of the runs that lead from `head` to `name`, ascending, or none if `name` is on another branch or
 /// a generation starts between them. Those runs could be a rehearsal's, whose head an operator has deleted.
 Result<std::vector<HeaderName>> trace_continuation(const ObjectStores& stores, const ObjectKeys& keys,
                                                    const HeaderName& head, HeaderName name) {
-  const BlockReader read_block = [&](const BlockKey& key) {
-    return read_any_copy(stores, keys.get_block_key(key),
-                         [&](ByteSpan content) { return decode_block_object(content, key); });
-  };
+  const BlockReader read_block = [&](const BlockKey& key) { return read_any_block_copy(stores, keys, key); };
   std::vector<HeaderName> names;
   for (bool has_reached_head = false; !has_reached_head;) {
     if (name.height <= head.height) return {};
@@ -170,8 +133,9 @@ Result<bool> can_end_download(const ObjectStores& run_stores, const ObjectKeys& 
 /// A shipper writes a run before its head, and a store can lose or hide a head.
 Result<Branch> follow_unlisted_runs(const ObjectStores& stores, const ObjectKeys& keys, Branch branch) {
   const HeaderName head = branch.run_names.back();
-  const auto runs = list_runs_above(stores, keys, head.height);
-  PROOFLEDGER_RETURN_IF_ERROR(runs);
+  auto listing = list_chain_objects(stores, keys, head.height, ListingExtent::all_later_segments);
+  PROOFLEDGER_RETURN_IF_ERROR(listing);
+  branch.newest_objects = std::move(*listing);
   const auto read_timestamp = [&](const HeaderName& name) {
     return read_header_run(stores, keys, name).map([](const HeaderRun& run) {
       return run.entries.back().header.timestamp_ms;
@@ -179,7 +143,8 @@ Result<Branch> follow_unlisted_runs(const ObjectStores& stores, const ObjectKeys
   };
   const Result<uint64_t> head_timestamp_ms = read_timestamp(head);
   PROOFLEDGER_RETURN_IF_ERROR(head_timestamp_ms);
-  for (const auto& [name, run_stores] : *runs) {
+  for (const auto& [name, run_stores] : branch.newest_objects.runs) {
+    if (name.height <= head.height) break;
     const auto add_advice = [&, text = format_header_name(name)](const Error& error) {
       return make_error(error.code, "{}. No head names the run {}; select it or the head {} with --head", error.message,
                         text, format_header_name(head));
@@ -202,6 +167,20 @@ Result<Branch> follow_unlisted_runs(const ObjectStores& stores, const ObjectKeys
 }
 
 }  // namespace
+
+BranchHeaderReader make_header_reader(const ObjectStores& stores, const ObjectKeys& keys, const Branch& branch) {
+  return [&, run = HeaderRun()](Height height) mutable -> Result<BlockHeader> {
+    if (run.entries.empty() || height - run.entries.front().header.height >= run.entries.size()) {
+      const auto name = std::ranges::lower_bound(branch.run_names, height, {}, &HeaderName::height);
+      auto next_run = read_header_run(stores, keys, *name);
+      PROOFLEDGER_RETURN_IF_ERROR(next_run);
+      if (height < next_run->entries.front().header.height)
+        return make_error("object_damaged", "{} was replaced during the download", keys.get_run_key(*name));
+      run = std::move(*next_run);
+    }
+    return run.entries[height - run.entries.front().header.height].header;
+  };
+}
 
 Result<Branch> select_branch(const ObjectStores& stores, const ChainContext& chain, std::optional<HeaderName> head) {
   const ObjectKeys keys(chain.chain_id);

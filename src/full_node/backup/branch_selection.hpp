@@ -1,6 +1,7 @@
 #pragma once
 
-#include "objects/object_layout.hpp"
+#include "backup/object_listing.hpp"
+#include "objects/chain_heads.hpp"
 
 namespace proofledger {
 
@@ -10,7 +11,12 @@ struct Branch {
   std::vector<HeaderName> run_names;
   /// The heads that are not on it, by descending generation and height.
   std::vector<ChainHead> other_heads;
+  /// The objects from the segment of the newest head on, unless the caller has given the head.
+  ObjectListing newest_objects;
 };
+
+/// The result keeps the last run that it has read, and refers to the arguments.
+BranchHeaderReader make_header_reader(const ObjectStores& stores, const ObjectKeys& keys, const Branch& branch);
 
 /// Follows the hashes of the headers from `head` to the genesis. Without `head`, it takes the highest head of the
 /// highest generation, and fails with "history_forked" if classify_head() finds another one conflicting. It repeats

@@ -1,5 +1,6 @@
 #include "backup/download.hpp"
 
+#include "backup/branch_coverage.hpp"
 #include "backup/file_copy.hpp"
 #include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
@@ -40,10 +41,11 @@ void prepare_output_directory(const fs::path& output_directory) {
 
 class Download {
  public:
-  Download(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain, const DownloadOptions& options)
-      : stores_(stores), chain_(*chain), options_(options), epochs_(chain) {}
+  Download(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain, const DownloadOptions& options,
+           std::span<const BlockDescriptor> later_blocks)
+      : stores_(stores), chain_(*chain), options_(options), later_blocks_(later_blocks), epochs_(chain) {}
 
-  /// Writes the data directory, and returns the header of its last block.
+  /// Writes the data directory, and returns its last header.
   Result<BlockHeader> write_data_directory(const Branch& branch) && {
     auto header_store = HeaderStore::open(file_system_, directory_ / "headers", chain_);
     PROOFLEDGER_RETURN_IF_ERROR(header_store);
@@ -60,12 +62,13 @@ class Download {
     if (last_certificate_) (*finality_copy)->write_certificate(*last_certificate_);
     (*finality_copy)->sync();
     store_directory_identity(file_system_, directory_, chain_.chain_id, NodeRole::producer);
-    return read_header(get_last_height());
+    return read_header(get_last_header_height());
   }
 
  private:
   Height get_final_height() const { return header_store_->get_last_header().height; }
-  Height get_last_height() const { return get_final_height() + tail_headers_.size(); }
+  Height get_last_header_height() const { return get_final_height() + tail_headers_.size(); }
+  Height get_last_height() const { return get_last_header_height() + later_blocks_.size(); }
 
   Result<BlockHeader> read_header(Height height) const {
     if (height <= get_final_height()) return header_store_->read_header(height);
@@ -127,10 +130,7 @@ class Download {
                       get_final_height(), (*start)->lock_height, header.height, (*start)->lock_height);
   }
 
-  Result<OrderedBlockPtr> read_block(const BlockKey& key) const {
-    return read_any_copy(stores_, keys_.get_block_key(key),
-                         [&](ByteSpan content) { return decode_block_object(content, key); });
-  }
+  Result<OrderedBlockPtr> read_block(const BlockKey& key) const { return read_any_block_copy(stores_, keys_, key); }
 
   /// Makes the headers durable, with the hand-overs that they lead to.
   Status store_handovers() {
@@ -235,6 +235,8 @@ class Download {
   }
 
   Result<BlockKey> read_key(Height height) const {
+    if (const Height header_height = get_last_header_height(); height > header_height)
+      return BlockKey{height, compute_ordering_id(later_blocks_[height - header_height - 1])};
     return read_header(height).map(
         [](const BlockHeader& header) { return BlockKey{header.height, header.ordering_id}; });
   }
@@ -283,6 +285,8 @@ class Download {
   const ObjectStores& stores_;
   const ChainContext& chain_;
   const DownloadOptions& options_;
+  /// Those after the last header. The recovery keeps them like the blocks of `tail_headers_`.
+  const std::span<const BlockDescriptor> later_blocks_;
   const ObjectKeys keys_{chain_.chain_id};
   FileSystem& file_system_ = get_native_file_system();
   const fs::path directory_ = options_.output_directory / backup_data_name;
@@ -306,14 +310,24 @@ Result<DownloadReport> download_backup(const ObjectStores& stores, const std::sh
   PROOFLEDGER_RETURN_IF_ERROR(check_output());
   auto branch = select_branch(stores, *chain, options.head);
   PROOFLEDGER_RETURN_IF_ERROR(branch);
-  if (const Height height = branch->run_names.back().height; options.height > height)
+  const auto coverage = options.head ? BranchCoverage()
+                                     : check_branch_coverage(stores, ObjectKeys(chain->chain_id), *branch,
+                                                             options.height == 0 ? UINT64_MAX : options.height);
+  PROOFLEDGER_RETURN_IF_ERROR(coverage);
+  const auto& [later_blocks, detached_block_count] = *coverage;
+  const Height height = branch->run_names.back().height + later_blocks.size();
+  if (options.height > height)
     return make_error("history_missing", "the stores end at height {}, expected at least {}", height, options.height);
+  if (detached_block_count != 0) {
+    options.on_warning(fmt::format("omitting {} blocks of an unfinished upload, because no store has block {}",
+                                   detached_block_count, height + 1));
+  }
   const auto lock = DataDirectoryLock::acquire(options.output_directory);
   PROOFLEDGER_RETURN_IF_ERROR(lock);
   // Another download may have ended meanwhile.
   PROOFLEDGER_RETURN_IF_ERROR(check_output());
   prepare_output_directory(options.output_directory);
-  const auto last_header = Download(stores, chain, options).write_data_directory(*branch);
+  const auto last_header = Download(stores, chain, options, later_blocks).write_data_directory(*branch);
   PROOFLEDGER_RETURN_IF_ERROR(last_header);
   BackupReport report;
   for (const fs::directory_entry& entry :
@@ -324,7 +338,9 @@ Result<DownloadReport> download_backup(const ObjectStores& stores, const std::sh
   report.inventory = read_backup_inventory(options.output_directory, report.manifest);
   write_backup_manifest(get_native_file_system(), options.output_directory, report.manifest);
   fs::remove(marker_path);
-  return DownloadReport{std::move(report), std::move(*branch), *last_header};
+  const uint64_t timestamp_ms = later_blocks.empty() ? last_header->timestamp_ms : later_blocks.back().timestamp_ms;
+  return DownloadReport{std::move(report), std::move(*branch), *last_header, last_header->height + later_blocks.size(),
+                        timestamp_ms};
 }
 
 }  // namespace proofledger

@@ -24,13 +24,17 @@ struct DownloadOptions {
 struct DownloadReport {
   BackupReport backup;
   Branch branch;
-  /// Of the last block. It exceeds the backup's final height if no certificate ends at it.
+  /// It exceeds the backup's final height if no certificate ends at it.
   BlockHeader last_header;
+  /// The last block is later than that header if no store has its run.
+  Height last_block_height = 0;
+  uint64_t last_block_timestamp_ms = 0;
 };
 
 /// Fails with "object_damaged" if no store has an intact copy of a header, or of a block from the snapshot on, with
 /// "history_missing" if the branch ends below `options.height`, with "height_splits_recovery" if the last certificate
-/// is between a generation's lock and its start, or like select_branch(). The output then has no manifest.
+/// is between a generation's lock and its start, or like select_branch() and, without `options.head`,
+/// check_branch_coverage(). The output then has no manifest.
 Result<DownloadReport> download_backup(const ObjectStores& stores, const std::shared_ptr<const ChainContext>& chain,
                                        const DownloadOptions& options);
 

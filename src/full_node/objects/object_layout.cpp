@@ -41,7 +41,11 @@ std::optional<HeaderName> parse_header_name(std::string_view text) {
 ObjectKeys::ObjectKeys(const Hash& chain_id) : root_(format_hex(chain_id) + "/v1/") {}
 
 std::string ObjectKeys::get_block_key(const BlockKey& key) const {
-  return root_ + "blocks/" + format_segment_path(key.height) + format_header_name({key.height, key.ordering_id});
+  return get_block_prefix(key.height) + format_header_name({key.height, key.ordering_id});
+}
+
+std::string ObjectKeys::get_block_prefix(Height height) const {
+  return root_ + "blocks/" + format_segment_path(height);
 }
 
 std::string ObjectKeys::get_run_key(const HeaderName& name) const {

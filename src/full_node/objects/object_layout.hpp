@@ -72,6 +72,8 @@ class ObjectKeys {
   explicit ObjectKeys(const Hash& chain_id);
 
   std::string get_block_key(const BlockKey& key) const;
+  /// Covers the blocks in the segment of `height`.
+  std::string get_block_prefix(Height height) const;
   std::string get_run_key(const HeaderName& name) const;
   /// Covers the runs that end in the segment of `height`.
   std::string get_run_prefix(Height height) const;

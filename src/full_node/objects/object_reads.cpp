@@ -9,6 +9,11 @@ Result<OrderedBlockPtr> read_block_object(ObjectStore& store, const ObjectKeys& 
                               [&](ByteSpan content) { return decode_block_object(content, key); });
 }
 
+Result<OrderedBlockPtr> read_any_block_copy(const ObjectStores& stores, const ObjectKeys& keys, const BlockKey& key) {
+  return read_any_copy(stores, keys.get_block_key(key),
+                       [&](ByteSpan content) { return decode_block_object(content, key); });
+}
+
 Result<Bytes> read_block_object_part(ObjectStore& store, const ObjectKeys& keys, const BlockPart& part) {
   if (part.end == 0)
     return read_block_object(store, keys, part.block).map([](const OrderedBlockPtr& block) { return encode(*block); });

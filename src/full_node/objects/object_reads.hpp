@@ -40,6 +40,7 @@ std::invoke_result_t<Verify, ByteSpan> read_any_copy(ObjectStores stores, const 
 }
 
 Result<OrderedBlockPtr> read_block_object(ObjectStore& store, const ObjectKeys& keys, const BlockKey& key);
+Result<OrderedBlockPtr> read_any_block_copy(const ObjectStores& stores, const ObjectKeys& keys, const BlockKey& key);
 
 /// Returns the data of a RemoteReads::Read. A range of transactions takes two small requests, and is not verified.
 Result<Bytes> read_block_object_part(ObjectStore& store, const ObjectKeys& keys, const BlockPart& part);

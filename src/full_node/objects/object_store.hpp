@@ -36,7 +36,10 @@ class ObjectStore {
   /// Creates or replaces the object, atomically and durably.
   virtual Status write_object(const std::string& key, ByteSpan content) = 0;
   /// Returns what follows `prefix` in each key that starts with it.
-  virtual Result<std::vector<std::string>> list_objects(const std::string& prefix) = 0;
+  Result<std::vector<std::string>> list_objects(const std::string& prefix) { return list_objects_after(prefix, ""); }
+  /// The same, for the keys that sort after `previous_key`.
+  virtual Result<std::vector<std::string>> list_objects_after(const std::string& prefix,
+                                                              const std::string& previous_key) = 0;
 };
 
 using ObjectStores = std::vector<std::shared_ptr<ObjectStore>>;

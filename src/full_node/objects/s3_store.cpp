@@ -178,14 +178,18 @@ class S3Store final : public ObjectStore {
     return make_failure("write", key, response);
   }
 
-  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+  Result<std::vector<std::string>> list_objects_after(const std::string& prefix,
+                                                      const std::string& previous_key) override {
     const std::string full_prefix = key_prefix_ + prefix;
+    const std::string start_parameter =
+        previous_key.empty() ? "" : "&start-after=" + escape_query_value(key_prefix_ + previous_key);
     std::vector<std::string> names;
     std::string token;
     do {
       const std::string token_parameter = token.empty() ? "" : "continuation-token=" + escape_query_value(token) + "&";
-      const Response response = send_request(
-          {Method::get, fmt::format("?{}list-type=2&prefix={}", token_parameter, escape_query_value(full_prefix))});
+      const Response response =
+          send_request({Method::get, fmt::format("?{}list-type=2&prefix={}{}", token_parameter,
+                                                 escape_query_value(full_prefix), start_parameter)});
       const auto listing = parse_object_listing(response.body);
       if (!response.has_status(200) || !listing || (!token.empty() && listing->continuation_token == token))
         return make_failure("list", prefix, response);

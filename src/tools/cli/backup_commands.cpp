@@ -146,8 +146,8 @@ Result<CommandOutput> run_download(DownloadCommandOptions options) {
     BackupInventory inventory = report.backup.inventory;
     if (inventory.last_missing_block_height <= inventory.offloaded_height) inventory.missing_block_count = 0;
     output.is_success = inventory.is_complete();
-    output.json["last_block_height"] = report.last_header.height;
-    output.json["last_block_timestamp_ms"] = report.last_header.timestamp_ms;
+    output.json["last_block_height"] = report.last_block_height;
+    output.json["last_block_timestamp_ms"] = report.last_block_timestamp_ms;
     output.json["head"] = format_header_name(report.branch.run_names.back());
     boost::json::array& heads = output.json["other_heads"].emplace_array();
     for (const ChainHead& head : report.branch.other_heads)
