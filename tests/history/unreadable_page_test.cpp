@@ -10,7 +10,6 @@
 #include "storage/stored_finality.hpp"
 #include "support/bad_sector_file.hpp"
 #include "support/decorated_file_system.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -402,12 +401,53 @@ TEST_F(UnreadableHeaderTest, BadSectorsAtTheEndOfBothFilesHideNoFinalHeight) {
 }
 
 TEST_F(UnreadableHeaderTest, BadSectorsAtTheStartOfBothFilesAreNotFatal) {
-  write_headers(4);
-  const DiskImage image = disk.copy_image();
-  bad_offsets = {{stem + ".headers", {0}}, {stem + ".certificates", {0}}};
-  expect_known_failure("the scan takes the identity of a file from the other one",
-                       [&] { EXPECT_NO_THROW(open_headers()); });
-  EXPECT_TRUE(disk.copy_image().files == image.files);
+  for (const Height stored_height : {4, 60}) {
+    disk.restore_image({});
+    bad_offsets.clear();
+    write_headers(stored_height);
+    headers = make_test_headers(chain.get_context().genesis_header, 70);
+    const DiskImage image = disk.copy_image();
+    bad_offsets = {{stem + ".headers", {0}}, {stem + ".certificates", {0}}};
+    auto store = open_headers();
+    EXPECT_EQ(get_stored_finality(*store).height, stored_height);
+    EXPECT_TRUE(disk.copy_image().files == image.files);
+    for (Height height = store->get_last_header().height + 2; height <= headers.size(); height += 2) {
+      store->append(make_proof(height - 1, height));
+      store->sync();
+      disk.lose_power(PowerLossMode::drop_all);
+      store = open_headers();
+      ASSERT_EQ(get_stored_finality(*store).height, std::max(height, stored_height));
+    }
+    repair_and_verify_headers(std::move(store));
+  }
+}
+
+TEST_F(UnreadableHeaderTest, BadSectorsAtTheEndOfBothFilesAndInTheReplacementsHideNoFinalHeight) {
+  for (Height final_height = 52; final_height <= 64; final_height += 2) {
+    disk.restore_image({});
+    bad_offsets.clear();
+    write_headers(50);
+    headers = make_test_headers(chain.get_context().genesis_header, 70);
+    const auto fail_last_page = [&](const std::string& path) {
+      bad_offsets[path].insert(round_up_to_page(disk.copy_image().files.at(path).size()) - page_size);
+    };
+    fail_last_page(stem + ".headers");
+    auto store = open_headers();
+    for (Height height = store->get_last_header().height + 2; height <= final_height; height += 2)
+      store->append(make_proof(height - 1, height));
+    store->sync();
+    fail_last_page(stem + ".certificates");
+    bad_offsets["headers/replacements"] = {0};
+    store = open_headers();
+    EXPECT_GE(get_stored_finality(*store).height, final_height);
+    EXPECT_LE(get_stored_finality(*store).height, 64);
+    // The file that replaces it has no bad sector.
+    bad_offsets.erase("headers/replacements");
+    for (Height height = store->get_last_header().height + 2; height <= headers.size(); height += 2)
+      store->append(make_proof(height - 1, height));
+    store->sync();
+    repair_and_verify_headers(std::move(store));
+  }
 }
 
 TEST_F(UnreadablePageTest, BadSectorOfAnOffsetFileIsNotFatal) {

@@ -13,17 +13,22 @@ namespace proofledger {
 namespace {
 
 /// Like open_record_file(). If the file header is unreadable, the segment's file of `other_kind` gives the identity.
-std::optional<RecordLog> open_segment_file(FileSystem& file_system, const std::filesystem::path& path,
-                                           const SegmentFileKind& kind, const SegmentFileKind& other_kind) try {
+/// Fails with "io_error" if that one's is unreadable too.
+Result<std::optional<RecordLog>> open_segment_file(FileSystem& file_system, const std::filesystem::path& path,
+                                                   const SegmentFileKind& kind, const SegmentFileKind& other_kind) try {
   return open_record_file(file_system, path);
 } catch (const IoError&) {
-  const auto other_path = std::filesystem::path(path).replace_extension(other_kind.extension);
-  auto identity = read_file_identity(*file_system.open_file(other_path, OpenMode::read_only));
+  const auto other_file =
+      file_system.open_file(std::filesystem::path(path).replace_extension(other_kind.extension), OpenMode::read_only);
+  const auto other_identity =
+      try_read([&]() -> Result<std::optional<FileIdentity>> { return read_file_identity(*other_file); });
+  PROOFLEDGER_RETURN_IF_ERROR(other_identity);
+  std::optional<FileIdentity> identity = *other_identity;
   if (!identity) throw;
   identity->format = kind.format;
   auto log = RecordLog::open(file_system, path, OpenMode::read_only, *identity);
   if (!log) throw;
-  return std::move(*log);
+  return std::optional(std::move(*log));
 }
 
 /// Calls `visit` with each intact record of the newest file of `kind` that has one. Returns false if an unreadable page
@@ -34,7 +39,10 @@ bool visit_newest_records(FileSystem& file_system, const std::filesystem::path& 
   bool is_end_readable = true;
   const auto paths = list_segment_files(file_system, directory, kind.extension);
   for (const auto& [first_height, path] : boost::adaptors::reverse(paths)) {
-    const auto log = open_segment_file(file_system, path, kind, other_kind);
+    const auto opened = open_segment_file(file_system, path, kind, other_kind);
+    is_end_readable &= opened.has_value();
+    if (!opened) continue;
+    const std::optional<RecordLog>& log = *opened;
     if (!log) continue;
     bool has_record = false;
     const ScanEnd end = scan_readable_records(*log, [&](const Record& record) {
@@ -51,9 +59,17 @@ bool visit_newest_records(FileSystem& file_system, const std::filesystem::path& 
 Height find_last_written_height(FileSystem& file_system, const std::filesystem::path& directory) {
   const auto [first_height, path] = *list_segment_files(file_system, directory, header_file_kind.extension).rbegin();
   const uint64_t size = file_system.open_file(path, OpenMode::read_only)->get_size();
-  const uint64_t record_count = (size - std::min(size, RecordLog::first_record_offset)) / get_header_record_size();
+  const auto get_last_height = [height = first_height](uint64_t end_offset) {
+    return height + ((end_offset - std::min(end_offset, RecordLog::first_record_offset)) / get_header_record_size()) -
+           1;
+  };
   // A header that belongs into an unreadable page did not extend the file.
-  return std::max(first_height + record_count - 1, HeaderReplacements::read_last_height(file_system, directory));
+  try {
+    return std::max(get_last_height(size), HeaderReplacements::read_last_height(file_system, directory));
+  } catch (const IoError&) {
+    // The last one that begins in the file's last page. A height that is too high only delays the node.
+    return get_last_height(round_up_to_page(size) + get_header_record_size() - 1);
+  }
 }
 
 /// Returns 0 if the file is missing, corrupt or unreadable.
