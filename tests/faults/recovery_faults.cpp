@@ -62,7 +62,7 @@ std::unique_ptr<Transport> create_snapshot_inflater(const FaultContext& context)
 
 std::unique_ptr<Transport> create_id_count_inflater(const FaultContext& context) {
   return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
-    // Their size is between the first and the second limit of a download.
+    // They exceed the size that a download loads before it has verified them.
     if (auto* chunk = std::get_if<SnapshotChunk>(&message)) chunk->info.id_entry_count += 2'000'000;
   });
 }

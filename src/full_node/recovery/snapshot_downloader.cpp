@@ -19,10 +19,12 @@ constexpr Duration forecast_duration_max = std::chrono::hours(24 * 365);
 constexpr uint64_t available_size_min = uint64_t{128} << 20;
 /// A node halts with less free space.
 constexpr uint64_t halt_size = uint64_t{16} << 20;
-/// Covers an account without signers. Signers, like nonce data and ids, count against the allowance, so that a lying
+/// Covers an account without signers. Signers, like nonce data, count against the allowance, so that a lying
 /// holder cannot claim their maximum for every account in a file that is loaded before it is verified.
 constexpr uint64_t account_base_size = 256;
 constexpr uint64_t initial_allowance = uint64_t{64} << 20;
+/// No disk holds more, and their size cannot overflow.
+constexpr uint64_t id_entry_count_max = uint64_t{1} << 48;
 constexpr uint32_t allowance_increase_count_max = 10;
 static_assert(initial_allowance << (3 * allowance_increase_count_max) >= account_size_max * UINT32_MAX);
 
@@ -130,9 +132,12 @@ Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
   if (chunk.chunk_index >= download_->written_chunk_count + transfer_window_chunk_count) {
     return make_error("snapshot_invalid", "chunk {} was not requested", chunk.chunk_index);
   }
+  // IdDownload accepts no more ids than the first chunk declares, and open_writer() requires the space for them.
+  if (info.id_entry_count > (info.height == 0 ? 0 : id_entry_count_max))
+    return make_error("snapshot_invalid", "height {} cannot have {} ids", info.height, info.id_entry_count);
   const uint64_t size_max = download_->request.get_size_max(info.account_count);
-  if (download_->received_size + chunk.get_size() > size_max || info.id_entry_count > size_max / sizeof(IdEntry)) {
-    return make_error("snapshot_too_large", "the snapshot of {} accounts exceeds {} bytes", info.account_count,
+  if (download_->received_account_size + chunk.accounts.size() > size_max) {
+    return make_error("snapshot_too_large", "the {} accounts of the snapshot exceed {} bytes", info.account_count,
                       size_max);
   }
   return {};
@@ -144,6 +149,7 @@ void SnapshotDownloader::handle_chunk(uint32_t sender_index, SnapshotChunk chunk
   if (Status status = check_chunk(chunk); !status) return finish_download(std::move(status));
   ++download_->received_chunk_count;
   download_->received_size += chunk.get_size();
+  download_->received_account_size += chunk.accounts.size();
   received_size_total_ += chunk.get_size();
   run_job(
       queue_,
@@ -169,6 +175,7 @@ Status SnapshotDownloader::open_writer(Download& download, const SnapshotInfo& i
   // The pages, and about a tenth for the buckets.
   const uint64_t id_size = info.id_entry_count * (sizeof(IdEntry) + 4);
   PROOFLEDGER_RETURN_IF_ERROR(check_snapshot_space(file_system, directory, info.account_count, id_size));
+  download.is_large = download.request.oversized_download_count != 0 || id_size > initial_allowance;
   std::vector<uint64_t> page_files;
   if (info.id_entry_count != 0) {
     download.ids.emplace(file_system, directory, info, page_files.emplace_back(download.transfer_id));
@@ -186,8 +193,8 @@ Status SnapshotDownloader::write_accounts(Download& download, const SnapshotChun
                       download.missing_account_count);
   }
   download.writer->append_accounts(accounts);
-  // A lying holder can raise the limit. Its file must not be loaded into memory.
-  if (download.request.oversized_download_count != 0) {
+  // A lying holder can raise the limit, or declare any ids. Its file must not be loaded into memory.
+  if (download.is_large) {
     auto account_id = static_cast<AccountId>(download.account_count - download.missing_account_count);
     if (download.ids) {
       for (Account& account : accounts) account.sections = make_sections(download.ids->get_root(account_id++));
@@ -213,7 +220,7 @@ Result<uint64_t> SnapshotDownloader::write_chunk(Download& download, const Snaps
   // Neither the blocks that arrive meanwhile nor a lying holder, which can raise the limit, may fill the disk. A small
   // snapshot keeps half of the reserve of check_snapshot_space().
   const uint64_t reserved_size =
-      download.request.oversized_download_count != 0
+      download.is_large
           ? available_size_min
           : std::min<uint64_t>(available_size_min, halt_size + (download.account_count * encode(Account()).size() / 4));
   if (context_.holder.runtime.file_system.get_available_size(context_.snapshot_directory) < reserved_size) {

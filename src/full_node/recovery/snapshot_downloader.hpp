@@ -10,7 +10,7 @@ namespace proofledger {
 Status check_snapshot_info(const SnapshotInfo& info, const BlockHeader& header, const Genesis& genesis);
 
 /// Downloads one snapshot at a time from one holder into the snapshot directory. It resumes after lost chunks, bounds
-/// the file's size, and leaves the check of the state root to the loader unless the size limit was raised.
+/// the file's size, and leaves the check of the state root to the loader unless the file is large.
 class SnapshotDownloader {
  public:
   struct Request {
@@ -24,9 +24,9 @@ class SnapshotDownloader {
     /// Fails with "snapshot_invalid" only if the holder sent what no honest one does.
     std::function<void(const Status&)> on_done;
 
-    /// An account takes 64 bytes, and more only for ids and gaps among its nonces. Nothing proves their size in
-    /// advance, so the allowance for them starts at 64 MiB and grows eightfold with each download that exceeds it,
-    /// until any valid state fits.
+    /// Limits the accounts, without their ids. One takes 64 bytes, and more only for signers and gaps among its nonces.
+    /// Nothing declares their size, so the allowance for them starts at 64 MiB and grows eightfold with each download
+    /// that exceeds it, until any valid state fits.
     uint64_t get_size_max(uint32_t account_count) const;
   };
 
@@ -65,6 +65,7 @@ class SnapshotDownloader {
     uint64_t received_chunk_count = 0;
     uint64_t written_chunk_count = 0;
     uint64_t received_size = 0;
+    uint64_t received_account_size = 0;
     uint32_t resend_count = 0;
     /// The start of the current measurement of the rate, and the result of write_chunk() at that time.
     std::optional<std::pair<TimePoint, uint64_t>> rate_sample;
@@ -75,6 +76,8 @@ class SnapshotDownloader {
     std::optional<IdDownload> ids;
     uint32_t account_count = 0;
     size_t missing_account_count = 0;
+    /// Its ids or its limit exceed the initial allowance, so it is verified before it is loaded.
+    bool is_large = false;
     MerkleFrontier account_tree;
     bool has_failed = false;
 

@@ -427,14 +427,14 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
     ++failed_count_;
     if (code == "timeout") record_timeout(peer_index);
     const bool is_disk_failure = code == "io_error" || code == "disk_space_low";
-    // The genesis accounts have no nonce data and no ids.
+    // The genesis accounts have no nonce data.
     if (code == "snapshot_too_large" && header.height != 0) {
       ++oversized_download_count_;
     } else if (code == "snapshot_invalid" || code == "snapshot_too_large") {
       context_.ban_peer(peer_index, message);
     }
-    // With a raised size limit, another holder's file may need less space.
-    if (!is_disk_failure || oversized_download_count_ != 0) ++failure_counts_[peer_index];
+    // A source can declare any count of ids, so another holder's file may need less space.
+    if (code != "io_error" || oversized_download_count_ != 0) ++failure_counts_[peer_index];
     finish_attempt(is_disk_failure ? disk_retry_delay : retry_delay);
   };
   const uint32_t doubling_count =

@@ -361,22 +361,40 @@ TEST_F(PagedIdsTest, SourceOfCorruptPagesRepairsItselfAndIsNotBanned) {
   expect_first_key_paid_once();
 }
 
-class LyingIdSourceTest : public PagedIdsTest, public testing::WithParamInterface<std::string_view> {};
-
-// An inflated count raises the size limit, so the next download also compares the ids with the state root.
-TEST_P(LyingIdSourceTest, IsBannedAndAnotherHolderDelivers) {
-  get_follower(cluster, 1).restart(GetParam());
-  cluster.wait_until_ready();
-  cluster.get_network().partition({&target.host}, {&cluster.get_leader().host, &get_follower(cluster, 3).host});
-  // Without the first block, replay cannot overtake the downloads.
-  for (const uint32_t offset : {0U, 1U, 3U}) {
-    get_follower(cluster, offset)
-        .host.get_file_system()
-        .flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
+class IdSourceTest : public PagedIdsTest {
+ protected:
+  /// Leaves `target` erased, and connected to no other holder than one with `fault`.
+  void erase_target(std::string_view fault) {
+    get_follower(cluster, 1).restart(fault);
+    cluster.wait_until_ready();
+    cluster.get_network().partition({&target.host}, {&cluster.get_leader().host, &get_follower(cluster, 3).host});
+    // Without the first block, replay cannot overtake the downloads.
+    for (const uint32_t offset : {0U, 1U, 3U}) {
+      get_follower(cluster, offset)
+          .host.get_file_system()
+          .flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
+    }
+    target.restore_disk({});
+    target.restart();
   }
-  target.restore_disk({});
-  target.restart();
+};
+
+TEST_F(IdSourceTest, IdCountAboveTheFreeSpaceLeadsToAnotherHolder) {
+  target.host.get_file_system().set_capacity(uint64_t{64} << 20);
+  erase_target("inflate-id-count");
+  cluster.wait_until("a download has failed", [&] { return target.get_number("snapshot_sync_failures_total") > 0; });
+  cluster.get_network().heal();
+  cluster.wait_until("a snapshot is loaded", [&] { return target.get_number("snapshot_syncs_total") > 0; });
+  EXPECT_EQ(target.get_number("snapshot_sync_failures_total"), 1);
+}
+
+class LyingIdSourceTest : public IdSourceTest, public testing::WithParamInterface<std::string_view> {};
+
+// No count of ids ends a download, so the first one is judged by its content.
+TEST_P(LyingIdSourceTest, IsBannedAndAnotherHolderDelivers) {
+  erase_target(GetParam());
   cluster.wait_until("the source is banned", [&] { return target.get_number("banned_recovery_sources") > 0; });
+  EXPECT_EQ(target.get_number("snapshot_sync_failures_total"), 1);
   EXPECT_THAT(list_id_page_files(target.host.get_file_system(), snapshot_directory), testing::IsEmpty());
   cluster.get_network().heal();
   cluster.wait_until("a snapshot is loaded", [&] { return target.get_number("snapshot_syncs_total") > 0; });
