@@ -111,7 +111,7 @@ class CoverageCheck {
     return {};
   }
 
-  Status check_listing(const ObjectListing& listing) {
+  Status check_listing(const ChainObjects& listing) {
     // No run spans two segments.
     older_runs_.clear();
     older_blocks_.clear();

@@ -12,7 +12,7 @@ struct Branch {
   /// The heads that are not on it, by descending generation and height.
   std::vector<ChainHead> other_heads;
   /// The objects from the segment of the newest head on, unless the caller has given the head.
-  ObjectListing newest_objects;
+  ChainObjects newest_objects;
 };
 
 /// The result keeps the last run that it has read, and refers to the arguments.

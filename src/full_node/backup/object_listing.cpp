@@ -20,9 +20,9 @@ Result<std::vector<HeaderName>> list_names(ObjectStore& store, const std::string
 
 }  // namespace
 
-Result<ObjectListing> list_chain_objects(const ObjectStores& stores, const ObjectKeys& keys, Height height,
-                                         ListingExtent extent) {
-  ObjectListing listing{.first_height = round_down_to_object_segment(height - 1) + 1};
+Result<ChainObjects> list_chain_objects(const ObjectStores& stores, const ObjectKeys& keys, Height height,
+                                        ListingExtent extent) {
+  ChainObjects listing{.first_height = round_down_to_object_segment(height - 1) + 1};
   for (const auto& store : stores) {
     const auto names = list_names(*store, keys.get_block_prefix(height), extent);
     PROOFLEDGER_RETURN_IF_ERROR(names);
