@@ -1,7 +1,5 @@
 // Stores that have lost their newest head, and further objects.
 
-#include <random>
-
 #include "objects/object_fixture.hpp"
 
 namespace proofledger {
@@ -129,9 +127,10 @@ TEST_F(LostHeadTest, OlderBranchNeedsNoChoiceWhateverItLacks) {
   ship_chain(restored_holder, 0, 7);
   ASSERT_TRUE(restored_holder.create_shipper(get_store(1)).ship_next_blocks(1050, {}));
   auto new_keys = ship_without_head(holder);
-  std::ranges::shuffle(new_keys, std::mt19937(1));
+  // The runs go first, and then the blocks from the highest down.
+  std::ranges::reverse(new_keys);
   for (size_t index = 0; index < new_keys.size(); ++index) {
-    if (index % 25 == 0) {
+    if (index % 25 < 3) {
       EXPECT_EQ(download().value().last_block_height, 1050);
     }
     get_store().objects.erase(new_keys[index]);
