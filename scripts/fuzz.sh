@@ -13,6 +13,7 @@ run_target() {
     rm -rf "$directory"
     case $target in
       lying_peer) limits=(-seed=1 -runs=30) ;;
+      *_restart) limits=(-seed=1 -runs=10) ;;
       ed25519_bulk) limits=(-seed=1 -runs=300) ;;
       *_store | payout_zip | payout_xlsx | payout_pain001) limits=(-seed=1 -runs=2000) ;;
       *) limits=(-seed=1 -runs=10000) ;;

@@ -8,7 +8,7 @@ const std::vector<FuzzTarget>& get_fuzz_targets() {
     for (const auto& group :
          {list_message_targets(), list_text_targets(), list_file_targets(), list_membership_targets(),
           list_registry_targets(), list_id_targets(), list_object_targets(), list_corporate_file_targets(),
-          list_service_targets(), list_state_file_targets()}) {
+          list_service_targets(), list_state_file_targets(), list_holder_file_targets()}) {
       targets.insert(targets.end(), group.begin(), group.end());
     }
     return targets;

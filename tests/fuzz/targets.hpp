@@ -27,6 +27,7 @@ std::vector<FuzzTarget> list_corporate_file_targets();
 std::vector<FuzzTarget> list_object_targets();
 std::vector<FuzzTarget> list_service_targets();
 std::vector<FuzzTarget> list_state_file_targets();
+std::vector<FuzzTarget> list_holder_file_targets();
 FuzzTarget make_id_download_target();
 /// A running cluster that receives a script of signed messages from one lying peer.
 FuzzTarget make_script_target();

@@ -39,7 +39,9 @@ ConflictMonitor::ConflictMonitor(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
       queue_(dependencies_.context.runtime.scheduler.create_job_queue("conflict-check", 1)),
       file_(dependencies_.context, dependencies_.path, conflict_format),
-      conflict_(file_.read_value()) {}
+      conflict_(file_.read_value()) {
+  if (conflict_ && conflict_->proof.headers.empty()) conflict_.reset();
+}
 
 void ConflictMonitor::handle_report(FinalityProof proof) {
   if (job_count_ < proof_count_max) check_proof(std::move(proof));

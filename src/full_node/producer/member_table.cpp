@@ -23,6 +23,12 @@ void add_interval(MemberRecord& record, Duration interval, bool has_voted) {
 
 }  // namespace
 
+MemberTable::MemberTable(MemberRecords records) : records_(std::move(records)) {
+  for (auto& [key, record] : records_) {
+    if (record.report && !is_well_formed(*record.report)) record.report.reset();
+  }
+}
+
 void MemberTable::add_sample(const ChainContext& chain, const NodeStatus& status, TimePoint time,
                              uint64_t wall_time_ms) {
   if (get_number(status, "epoch") != chain.membership.epoch) return;

@@ -26,7 +26,8 @@ using MemberRecords = std::map<PublicKey, MemberRecord>;
 
 class MemberTable {
  public:
-  explicit MemberTable(MemberRecords records) : records_(std::move(records)) {}
+  /// Drops each malformed report, for which other holders would refuse the whole table.
+  explicit MemberTable(MemberRecords records);
 
   /// Takes a producer's `status` about once a second, and drops the records of former members.
   void add_sample(const ChainContext& chain, const NodeStatus& status, TimePoint time, uint64_t wall_time_ms);

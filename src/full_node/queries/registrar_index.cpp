@@ -1,22 +1,12 @@
 #include "queries/registrar_index.hpp"
 
 #include "queries/history_queries.hpp"
-#include "storage/value_file.hpp"
+#include "queries/openings_file.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr FileFormat openings_format{{'P', 'L', 'O', 'P', 'E', 'N', 'E', 'D'}, 1};
 constexpr Duration retry_interval = 250ms;
-
-/// The openings up to `height`.
-struct Openings {
-  Height height = 0;
-  /// Of that height. They identify the chain, because a restore can give the same ids to other accounts.
-  Hash header_hash;
-  uint64_t generation = 0;
-  std::vector<AccountRange> ranges;
-};
 
 bool is_opening_by(const OutcomeRecord& record, AccountId registrar) {
   return record.opened_account != 0 && record.sender == registrar;
@@ -132,10 +122,10 @@ void RegistrarIndex::read_history(Tracker& tracker, Height last_height) {
                      generation = get_generation(),
                      clocks = dependencies_.host.find_clock_range()](HistoryReader& history) -> Result<Openings> {
     if (reads_file) {
-      auto stored = read_repairable_value_file<Openings>(dependencies_.runtime.file_system, get_path(scope),
-                                                         {openings_format, dependencies_.chain.chain_id});
-      if (stored && stored->height > height && stored->height <= last_height &&
-          is_on_chain(*stored, dependencies_.header_store, generation)) {
+      Openings stored =
+          read_openings_file(dependencies_.runtime.file_system, get_path(scope), dependencies_.chain.chain_id);
+      if (stored.height > height && stored.height <= last_height &&
+          is_on_chain(stored, dependencies_.header_store, generation)) {
         return stored;
       }
     }

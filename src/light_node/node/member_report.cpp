@@ -14,6 +14,8 @@ Hash hash_member_report(const Hash& chain_id, const MemberReport& report) {
                      report.ready_releases);
 }
 
+}  // namespace
+
 bool is_well_formed(const MemberReport& report) {
   const auto& releases = report.ready_releases;
   return std::ranges::adjacent_find(releases, std::greater_equal()) == releases.end() &&
@@ -21,8 +23,6 @@ bool is_well_formed(const MemberReport& report) {
          report.version.size() <= version_size_max &&
          report.version.find_first_not_of("0123456789.") == std::string::npos;
 }
-
-}  // namespace
 
 void sign_member_report(const Hash& chain_id, const SigningKey& key, MemberReport& report) {
   report.signature = key.sign(hash_member_report(chain_id, report).bytes);

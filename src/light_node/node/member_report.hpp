@@ -24,6 +24,8 @@ inline constexpr size_t ready_release_count_max = 8;
 /// Of one message from a validator. A relay has far fewer subscribers.
 inline constexpr size_t relayed_report_count_max = 256;
 
+/// Checks the sizes and the characters.
+bool is_well_formed(const MemberReport& report);
 void sign_member_report(const Hash& chain_id, const SigningKey& key, MemberReport& report);
 /// Returns true if report.node is a member of `chain` and has signed `report`.
 bool is_member_report_authentic(const ChainContext& chain, const MemberReport& report);
@@ -31,7 +33,7 @@ bool is_member_report_authentic(const ChainContext& chain, const MemberReport& r
 /// The messages share Channel::membership, and begin with a byte that none of its other messages has.
 bool is_report_message(Channel channel, ByteSpan message);
 SharedBytes encode_report_message(const std::vector<MemberReport>& reports);
-/// Checks the sizes and the characters, but no signature.
+/// Checks is_well_formed(), but no signature.
 Result<std::vector<MemberReport>> decode_report_message(NodeId sender, ByteSpan message);
 
 }  // namespace proofledger
