@@ -54,4 +54,4 @@ The repair runs only if replay has stalled and no untried snapshot is on offer. 
 | The directory stays in memory | True, and by design: about 250 bytes a bucket. |
 
 Three rarer paths can still read a page on the protocol thread: a key whose page has left the cache since its prefetch, a later attempt of a failed id, and the rows of
-an HTTP batch that has timed out.
+an HTTP batch that has timed out. The last two [were fixed later](../../bugs/storage/protocol-thread-read-id-pages.md).

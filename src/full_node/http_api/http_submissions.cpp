@@ -108,12 +108,29 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
 
   // A receipt arrives some time after its block is final. Meanwhile, its row is neither pending nor unknown.
   void finish_after_receipts() {
-    if (is_reconciled_) return;
-    if (!std::exchange(is_due_, true)) {
-      refuse_unsent_rows();
-      exchange_.schedule(receipt_timeout, [this] { finish(); });
-    }
+    if (is_reconciled_ || is_prefetching_) return;
+    if (!std::exchange(is_due_, true)) return prefetch_unanswered_rows();
     if (!rows_.awaits_receipt(make_state_lookup())) finish();
+  }
+
+  // Their verification may not have read their pages yet.
+  void prefetch_unanswered_rows() {
+    refuse_unsent_rows();
+    const auto wait_for_receipts = [this](std::monostate = {}) {
+      is_prefetching_ = false;
+      exchange_.schedule(receipt_timeout, [this] { finish(); });
+      finish_after_receipts();
+    };
+    const std::shared_ptr<const IdStore> store = exchange_.get_service().get_id_store();
+    std::vector<AccountSlot> slots = rows_.list_unanswered_slots();
+    if (store->are_pages_cached(slots)) return wait_for_receipts();
+    is_prefetching_ = true;
+    exchange_.run_on_worker(
+        [store, slots = std::move(slots)] {
+          store->prefetch_pages(slots);
+          return std::monostate();
+        },
+        wait_for_receipts);
   }
 
   void finish() {
@@ -164,6 +181,7 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   bool is_poll_scheduled_ = false;
   /// All rows have an answer, or the timeout has passed.
   bool is_due_ = false;
+  bool is_prefetching_ = false;
   /// The rows take no more notices, and a worker may be reading them.
   bool is_reconciled_ = false;
   std::shared_ptr<LastAttemptLookup> last_attempts_;

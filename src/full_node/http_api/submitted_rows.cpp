@@ -121,6 +121,15 @@ void SubmittedRows::refuse_rows(size_t first_row, RefusalReason reason) {
   }
 }
 
+std::vector<AccountSlot> SubmittedRows::list_unanswered_slots() const {
+  std::vector<AccountSlot> slots;
+  for (const auto& [key, row] : entries_) {
+    if (key.payment && !is_settled(rows_[row]) && rows_[row].status.state == TransactionState::unknown)
+      slots.push_back({key.sender, derive_id_slot(*key.payment)});
+  }
+  return slots;
+}
+
 bool SubmittedRows::awaits_receipt(const NonceStateLookup& get_state) const {
   return std::ranges::any_of(entries_, [&](const KeyEntry& entry) {
     return !is_settled(rows_[entry.row]) && get_state(entry.key) == NonceState::finalized;

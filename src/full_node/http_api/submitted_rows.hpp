@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http_api/batch_result.hpp"
+#include "ids/id_store.hpp"
 #include "sessions/nonce_state.hpp"
 
 namespace proofledger {
@@ -23,6 +24,9 @@ class SubmittedRows {
   void add_response(const ClientResponse& response);
   /// Refuses the rows from `first_row` on for `reason`, unless they have an answer.
   void refuse_rows(size_t first_row, RefusalReason reason);
+
+  /// Returns the slots of the keyed rows that have no answer.
+  std::vector<AccountSlot> list_unanswered_slots() const;
 
   using NonceStateLookup = std::function<NonceState(const TransactionKey&)>;
   /// Returns true if a row has a final key, and neither a receipt nor a refusal yet.

@@ -87,6 +87,7 @@ class ClientServiceImplementation final : public ClientService, public StatusSer
   std::string get_pruned_hint() const override { return reader_.get_stores().header_store.get_pruned_hint(); }
 
   const Executor& get_executor() const override { return host_.get_executor(); }
+  std::shared_ptr<const IdStore> get_id_store() const override { return host_.get_id_store(); }
 
   StatusAnswer get_heights() const override {
     const Executor& executor = host_.get_executor();

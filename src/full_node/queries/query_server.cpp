@@ -4,6 +4,7 @@
 #include "ledger/nonce_growth.hpp"
 #include "queries/posting_currencies.hpp"
 #include "queries/state_checks.hpp"
+#include "queries/status_pages.hpp"
 #include "sessions/nonce_state.hpp"
 
 namespace proofledger {
@@ -51,13 +52,15 @@ bool has_permanent_answer(const Executor& executor, const Query& query) {
          std::holds_alternative<BlockQuery>(query);
 }
 
-/// Returns the slots that the query reads for an id without a failed attempt.
-std::vector<AccountSlot> list_first_slots(const Query& query) {
+/// Returns null unless `query` is a PaymentsQuery of a valid size.
+const PaymentsQuery* find_payments_query(const Query& query) {
+  const auto* payments = std::get_if<PaymentsQuery>(&query);
+  return payments != nullptr && payments->ids.size() <= lookup_key_count_max ? payments : nullptr;
+}
+
+/// Returns the slots of the attempts that `query` looks up by their keys.
+std::vector<AccountSlot> list_lookup_slots(const Query& query) {
   std::vector<AccountSlot> slots;
-  if (const auto* payments = std::get_if<PaymentsQuery>(&query);
-      payments && payments->ids.size() <= lookup_key_count_max) {
-    for (const PaymentId& id : payments->ids) slots.push_back({payments->account_id, derive_id_slot({id})});
-  }
   if (const auto* lookup = std::get_if<LookupQuery>(&query); lookup && lookup->key.payment) {
     slots.push_back({lookup->key.sender, derive_id_slot(*lookup->key.payment)});
   }
@@ -123,13 +126,19 @@ void QueryServer::answer_query(NodeId client, QueryRequest request) {
 
 bool QueryServer::are_pages_cached(const Query& query) const {
   const std::shared_ptr<const IdStore> store = dependencies_.host.get_id_store();
-  return !store->has_pages() || store->are_pages_cached(list_first_slots(query));
+  if (const PaymentsQuery* payments = find_payments_query(query)) {
+    return are_status_pages_cached(*store, payments->account_id, payments->ids);
+  }
+  return !store->has_pages() || store->are_pages_cached(list_lookup_slots(query));
 }
 
 void QueryServer::prefetch_pages(const Query& query, Callback on_done) {
-  job_queue_.submit(
-      [store = dependencies_.host.get_id_store(), slots = list_first_slots(query)] { store->prefetch_pages(slots); },
-      std::move(on_done));
+  auto work = [store = dependencies_.host.get_id_store(), query] {
+    const PaymentsQuery* payments = find_payments_query(query);
+    payments != nullptr ? prefetch_status_pages(*store, payments->account_id, payments->ids)
+                        : store->prefetch_pages(list_lookup_slots(query));
+  };
+  job_queue_.submit(std::move(work), std::move(on_done));
 }
 
 void QueryServer::prefetch_and_confirm_lookup(NodeId client, const std::vector<QueryRequest>& batch) {

@@ -3,14 +3,15 @@
 #include "api/consumed_keys.hpp"
 #include "ids/id_store.hpp"
 #include "ledger/executor.hpp"
+#include "queries/status_pages.hpp"
 
 namespace proofledger {
 namespace {
 
-std::vector<AccountSlot> list_first_slots(const StatusRead& read) {
-  std::vector<AccountSlot> slots{{read.query.account_id, derive_id_slot({read.query.ids.front()})}};
-  for (const PaymentId& id : read.record_ids) slots.push_back({read.query.account_id, derive_id_slot({id})});
-  return slots;
+std::vector<PaymentId> list_ids(const StatusRead& read) {
+  std::vector<PaymentId> ids{read.query.ids.front()};
+  std::ranges::copy(read.record_ids, std::back_inserter(ids));
+  return ids;
 }
 
 /// Proves the id of `query` at the prover's height, which may be above that of `input`, and raises that to it. Returns
@@ -82,11 +83,9 @@ void StatusReader::start_batch() {
   bool needs_prover = false;
   for (const auto pause = executor.pause_execution(); std::optional<OpenStatusRead> read = take_read();) {
     if (!may_have_import_records(executor.find_finalized_account(read->query.account_id))) read->record_ids.clear();
-    if (!read->has_prefetched_pages && id_store->has_pages()) {
-      if (std::vector<AccountSlot> slots = list_first_slots(*read); !id_store->are_pages_cached(slots)) {
-        prefetch_pages(std::move(*read), std::move(slots));
-        continue;
-      }
+    if (!read->has_prefetched_pages && !are_status_pages_cached(*id_store, read->query.account_id, list_ids(*read))) {
+      prefetch_pages(std::move(*read));
+      continue;
     }
     auto input = classify_id(*read);
     if (!input) {
@@ -104,10 +103,12 @@ void StatusReader::start_batch() {
   needs_prover ? get_host().share_prover(submit_batch) : submit_batch(nullptr);
 }
 
-void StatusReader::prefetch_pages(OpenStatusRead read, std::vector<AccountSlot> slots) {
+void StatusReader::prefetch_pages(OpenStatusRead read) {
   read.has_prefetched_pages = true;
-  job_queue_.submit([store = get_host().get_id_store(), slots = std::move(slots)] { store->prefetch_pages(slots); },
-                    [this, read = std::move(read)]() mutable { enqueue_read(std::move(read)); });
+  auto work = [store = get_host().get_id_store(), account_id = read.query.account_id, ids = list_ids(read)] {
+    prefetch_status_pages(*store, account_id, ids);
+  };
+  job_queue_.submit(std::move(work), [this, read = std::move(read)]() mutable { enqueue_read(std::move(read)); });
 }
 
 std::optional<tl::expected<PaymentsLookupInput, QueryError>> StatusReader::classify_id(const StatusRead& read) const

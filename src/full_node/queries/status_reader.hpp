@@ -28,8 +28,8 @@ class StatusReader final : public BatchingReader<OpenStatusRead> {
 
   void submit_error(OpenStatusRead read, QueryError error) override;
   void start_batch() override;
-  /// Loads the pages of `slots` on a reader thread, and then queues the read again.
-  void prefetch_pages(OpenStatusRead read, std::vector<AccountSlot> slots);
+  /// Loads the pages of `read` on a reader thread, and then queues it again.
+  void prefetch_pages(OpenStatusRead read);
   /// Returns nothing if the read is to be declined.
   std::optional<tl::expected<PaymentsLookupInput, QueryError>> classify_id(const StatusRead& read) const;
   void decline_reads(const std::vector<Callback>& handlers);

@@ -123,6 +123,7 @@ class ClientService : public TransportHandler {
   virtual StatusAnswer get_heights() const = 0;
   virtual OutcomeFeed& get_outcome_feed() = 0;
   virtual const Executor& get_executor() const = 0;
+  virtual std::shared_ptr<const IdStore> get_id_store() const = 0;
   virtual const HeaderStore& get_header_store() const = 0;
   virtual const Hash& get_chain_id() const = 0;
   /// See HeaderStore::get_pruned_hint().
