@@ -80,7 +80,7 @@ All 36 million transfers got a verified receipt, and the audit passed. The p50 w
 | Snapshots and pages of ids, MiB | 838 | 1,247 | 1,574 | 1,994 | 2,123 | 2,515 |
 | The clients' median of each second's p99, ms | 498 | 506 | 509 | 502 | 487 | 488 |
 
-**Memory had not levelled off,** although its growth fell from 331 to 91 MiB in ten minutes. A restarted producer had nearly as much, so it is state and no leak; the nodes of the id tries never leave memory. Nothing pruned, so the disks grew with the history.
+**Memory had not levelled off,** although its growth fell from 331 to 91 MiB in ten minutes. A restarted producer had nearly as much, so it is state and no leak; the nodes of the id tries never leave memory. [Heap profiles](memory-with-random-keys.md) later showed that bounded caches take most of such growth. Nothing pruned, so the disks grew with the history.
 A prover and a validator stayed at 24 MiB or less.
 
 Killed producers served after 1.3 to 9.5 s, and erased ones after 12 and 40. The second threw away 8 s of download, because the snapshot exceeded the allowance for ids, which grows only with each such failure.
