@@ -27,6 +27,7 @@ class PageReadsTest : public HttpApiTest {
 
   std::vector<Transaction> make_payments(std::string_view suffix, size_t count) const {
     std::vector<Transaction> transactions;
+    transactions.reserve(count);
     for (size_t index = 0; index < count; ++index) {
       transactions.push_back(make_payment(fmt::format("{}/{}", index, suffix)));
     }
