@@ -43,6 +43,27 @@ TEST_F(DownloadTest, StopsAtTheChosenHeight) {
   EXPECT_EQ(get_error_code(download({.height = 112})), "history_missing");
 }
 
+TEST_F(DownloadTest, LastCertificateCommitsNoBlockAboveTheDownload) {
+  for (int count = 0; count < 6; ++count) holder.append_blocks(1);
+  // As in version 0.1.0, each certificate also commits the block two heights above the one that it finalizes.
+  TestHolder old_holder(stores);
+  for (Height height = 1; height <= 4; ++height) {
+    FinalityProof proof = chain.make_finality_proof({holder.header_store->read_header(height).value()});
+    Vote vote = proof.certificate.vote;
+    vote.tip = make_reference(holder.header_store->read_header(height + 2).value());
+    proof.certificate = chain.make_quorum_certificate(vote);
+    old_holder.block_store->append_blocks(make_test_branch(old_holder.get_key(height - 1), 1));
+    old_holder.header_store->append(proof);
+  }
+  ship_chain(old_holder);
+  // The height 0 selects the end of the stores.
+  for (const auto& [height, final_height] : std::map<Height, Height>{{0, 2}, {2, 0}, {3, 1}}) {
+    const DownloadReport report = download({.height = height}).value();
+    EXPECT_EQ(make_header_name(report.last_header), holder.get_name(final_height + 2));
+    EXPECT_EQ(report.backup.inventory.final_height, final_height);
+  }
+}
+
 TEST_F(DownloadTest, EmptyStoresHaveNoHistory) {
   EXPECT_EQ(get_error_code(download()), "history_missing");
 }

@@ -4,6 +4,7 @@
 #include "backup/file_copy.hpp"
 #include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
+#include "chain/vote_tips.hpp"
 #include "files/data_directory_lock.hpp"
 #include "files/text_file.hpp"
 #include "history/snapshot.hpp"
@@ -107,7 +108,8 @@ class Download {
           continue;
         }
         tail_headers_.push_back(header);
-        if (!certificate) continue;
+        // A recovery locks the commit tip, which a certificate of version 0.1.0 can have above `header`.
+        if (!certificate || get_commit_tip(certificate->vote).height > last_height) continue;
         header_store_->append({std::exchange(tail_headers_, {}), *certificate});
         last_certificate_ = certificate;
       }
