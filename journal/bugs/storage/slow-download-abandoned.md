@@ -14,3 +14,8 @@ A source that trickles is replaced only if the forecast exceeds two minutes and 
 A source is no longer limited to 400 MB/s. A restart of either side still starts the download again, because holders have snapshots of different heights.
 
 **Tests.** `SlowSnapshotTest.SteadyDownloadOnASlowLinkIsNotAbandoned`, which was an expected failure, `DownloadResumesAfterAnOutage`, `SourceThatTricklesIsReplaced` and `PowerLossAfterAnyChunkLeavesNoUnusableFile`.
+
+**What remains.** The tester's script still fails, on its other condition: the producer does not serve within 180 s. In three runs at 8 Mbit/s, each completed a download and at most one was abandoned.
+In the traced run, the replay took over half of the link, so the snapshot took 96 s, and the state was current after 126 s. The restoration of 133 MB of history then filled the link, so the producer stayed degraded.
+One block takes about 0.4 s on that link, so fewer requests would not help, and a pause would delay the copies. No fix was tried.
+`ReplacedDiskTest.ProducerOnASlowLinkServesWhileItRestoresItsHistory` is expected to fail. The earlier tests delay only the bulk connections, which hid this.

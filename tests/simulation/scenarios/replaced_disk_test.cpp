@@ -113,5 +113,34 @@ TEST(ReplacedDiskTest, ProducerOnASlowLinkCatchesUp) {
       << producer.get_number("snapshot_sync_failures_total") << " snapshot downloads were abandoned";
 }
 
+TEST(ReplacedDiskTest, ProducerOnASlowLinkServesWhileItRestoresItsHistory) {
+  ClusterOptions options{.chain = {.producer_count = 5}, .account_count = 10'000};
+  options.settings.producer.snapshot_interval_transactions = 3000;
+  options.settings.producer.snapshot_sync_transactions_min = 1000;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 8000});
+  cluster.run_for(10s);
+  cluster.finish();
+  const Height height = cluster.get_finalized_height();
+  ClusterMember& producer = get_follower(cluster, 1);
+  // All connections share the downlink.
+  constexpr int64_t bytes_per_second = 300'000;
+  cluster.get_network().set_delay_rule([&, idle_time = TimePoint()](const SentMessage& message) mutable {
+    if (&message.receiver != &producer.host) return Duration();
+    const TimePoint now = cluster.get_simulator().get_time();
+    idle_time = std::max(idle_time, now) + std::ssize(*message.bytes) * Duration(1s) / bytes_per_second;
+    return idle_time - now;
+  });
+  producer.restore_disk({});
+  producer.restart();
+  cluster.wait_until("the state is current", [&] { return producer.get_number("finalized_height") >= height; }, 200s);
+  cluster.run_for(5s);
+  ASSERT_EQ(producer.get_number("degraded"), producer.get_status().is_serving() ? 0 : 1);
+  ASSERT_LT(count_stored_blocks(cluster, producer, height), height);
+  expect_known_failure("the restoration of its history fills the link, so the producer stays degraded",
+                       [&] { EXPECT_TRUE(producer.get_status().is_serving()); });
+}
+
 }  // namespace
 }  // namespace proofledger
