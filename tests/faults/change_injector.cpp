@@ -36,6 +36,8 @@ class ChangeInjector final : public ForwardingTransport {
 
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
     if (channel == Channel::client && !batch_) seal_submitted_change(message);
+    // A new leader's first head is a block of its predecessor.
+    if (channel == Channel::ordering && !block_) extender_.observe_message(message);
     if (block_ && channel == Channel::ordering && has_alternative_tag<OrderingMessage, BlockRequest>(message)) {
       send(peer, Channel::bulk, encode_shared<BulkMessage>(BlockResponse{block_->get_manifest(), {batch_->batch}}));
     }

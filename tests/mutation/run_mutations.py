@@ -86,7 +86,8 @@ class SourceCopy:
         if test == SEEDS:
             command = [self.build_directory / "bin" / test.program, "--seeds", test.name]
         else:
-            command = [self.build_directory / "test-bin" / test.program, f"--gtest_filter={test.name}"]
+            # The second pattern matches the instances of a parameterized test.
+            command = [self.build_directory / "test-bin" / test.program, f"--gtest_filter={test.name}:*/{test.name}/*"]
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         if result.returncode == 0:
             return None

@@ -267,6 +267,13 @@ TEST_F(BranchTest, BranchesOfOneGenerationNeedAChoice) {
   EXPECT_EQ(download({.head = restored_holder.get_name(1050)}).value().last_header.height, 1050);
 }
 
+TEST_F(BranchTest, LaterTimestampsDoNotDecideWithinAGeneration) {
+  // With a later generation, this branch would supersede the other.
+  restored_holder.append_blocks(100);
+  ship_chain(restored_holder);
+  EXPECT_EQ(get_error_code(download()), "history_forked");
+}
+
 TEST_F(BranchTest, LaterGenerationDoesNotHideAChainThatContinued) {
   ship_chain(restored_holder, 0, 7);
   holder.pause_ms = 2000;

@@ -122,7 +122,8 @@ MUTATIONS = [
                       [Test("validator_tests", "ReleaseSwitchTest.OldReleaseNeverRunsTheNewEpoch")]),
     Mutation("retired-finality-proof", "src/light_node/consensus/earlier_epoch_verifier.cpp",
              "return certificate.vote.justify_tip.height",
-             "return Height{1}", [make_scenario("HandoverScenarioTest.RetiredKeysFinalizeNothingAfterTheirEpoch")]),
+             "return Height{1}",
+             [Test("consensus_tests", "EarlierEpochVerifierTest.RetiredKeysCertifyNoHeaderAfterTheirEpoch")]),
     *(Mutation(f"recovery-covers-stored-{name}", "src/tools/governance/recovery_file.cpp", condition, "true",
                [Test("governance_tests", "RecoveryDraftTest.ReportedHeightAboveTheLockOrLaterEpochIsAnError")])
       for name, condition in (("epoch", "tip.epoch <= chain->membership.epoch"),

@@ -25,7 +25,7 @@ MUTATIONS = [
     Mutation("run-of-another-name", DIRECTORY + "object_layout.cpp", "make_header_name(headers.back()) == name", "true",
              select_test("DownloadTest.RunOfAnotherHeaderIsRefused")),
     Mutation("fork-of-one-generation", DIRECTORY + "chain_heads.cpp", "head.generation >= branch_head.generation",
-             "false", select_test("BranchTest.BranchesOfOneGenerationNeedAChoice")),
+             "false", select_test("BranchTest.LaterTimestampsDoNotDecideWithinAGeneration")),
     Mutation("fork-of-a-continued-chain", DIRECTORY + "chain_heads.cpp",
              "branch_header->timestamp_ms <= *head_timestamp_ms", "false",
              select_test("BranchTest.LaterGenerationDoesNotHideAChainThatContinued")),

@@ -93,7 +93,13 @@ TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksOnceTheyAreSurveyed) {
 TEST_F(SurvivingReplicaTest, HoldersImportItsBlocksAcrossAMembershipChange) {
   apply_change({.producers = {{3, cluster.get_chain().membership.producers[3]}}});
   cluster.run_for(1s);
+  size_t batch_count = 0;
+  faults.accept_request = [&](uint32_t, Channel channel, ByteSpan message) {
+    if (channel == Channel::membership && has_alternative_tag<MembershipMessage, HandoverBatch>(message)) ++batch_count;
+    return true;
+  };
   restore_members();
+  EXPECT_EQ(batch_count, 0U) << "the replica has sent a hand-over before a survey";
   for (uint32_t index = 0; index < 4; ++index) EXPECT_EQ(get_holder(index).get_number("epoch"), 0);
   expect_lossless_recovery();
 }
