@@ -10,5 +10,6 @@ The producer did return, after one failure for each factor of eight.
 A source that declared more ids than fit the disk was also asked again every 10 s, because a lack of space counted against no source. Now it does.
 
 **Test.** `LyingIdSourceTest` requires that the first download is judged by its content, and failed before the fix. `IdCountAboveTheFreeSpaceLeadsToAnotherHolder` passed before too, because the limit ended that download.
+After the fix, an erased real producer loaded a snapshot of 84 MB, from about 2.1 million keys, in its first download. That run was not made without the fix.
 
 **Cost.** A liar can fill the disk down to the reserve of 128 MiB in its first download instead of a later one. Over 64 MiB of nonce data and signers still cost a download, because nothing declares their size.
