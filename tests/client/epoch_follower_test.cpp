@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "client/client_core.hpp"
 #include "membership/messages.hpp"
 #include "simulator/simulator.hpp"
@@ -108,6 +110,57 @@ TEST_F(EpochFollowerTest, AnswerWaitsForTheHandoversAndNewProducerIsUsed) {
   EXPECT_EQ(client.get_epochs().get_chain()->membership.epoch, 2);
   EXPECT_EQ(fetch_headers(client, 4), "ok");
   script.finality = script.handovers.front().finality;
+  EXPECT_EQ(fetch_headers(client, 0), "ok");
+  EXPECT_EQ(client.get_statistics().invalid_response_count, 0);
+}
+
+/// Producer 0 has the script of a lost chain, which has one hand-over more than the current one.
+class LostHandoverTest : public EpochFollowerTest {
+ protected:
+  LostHandoverTest() {
+    lost_script.handovers.push_back(latest.make_handover(latest.get_context().base_header, {.epoch = 2}));
+    script.handover_delay = 50ms;
+    start_producer(0, lost_script);
+  }
+
+  void start_producer(uint32_t index, const Script& producer_script) {
+    SimulatedHost& host = *simulator.get_hosts().at(index);
+    host.crash();
+    host.start([&](Runtime& runtime) { return std::make_unique<ScriptedProducer>(runtime, producer_script); });
+  }
+
+  void expect_current_chain(ClientCore& client) {
+    simulator.run_for(30s);
+    EXPECT_EQ(client.get_epochs().get_chain()->membership.epoch, 2);
+    EXPECT_EQ(fetch_headers(client, 1), "ok");
+  }
+
+  Script lost_script = script;
+};
+
+TEST_F(LostHandoverTest, NewClientDoesNotTakeItFromOneHolder) {
+  expect_current_chain(start_client());
+}
+
+TEST_F(LostHandoverTest, RunningClientDoesNotTakeItFromAHolderThatReturns) {
+  simulator.get_hosts().front()->crash();
+  ClientCore& client = start_client();
+  simulator.run_for(5s);
+  start_producer(0, lost_script);
+  expect_current_chain(client);
+}
+
+TEST_F(LostHandoverTest, ClientDoesNotTakeItBeforeItsOtherLinksAreUp) {
+  for (SimulatedHost* host : simulator.get_hosts() | std::views::drop(1)) host->pause();
+  ClientCore& client = start_client();
+  simulator.run_for(500ms);
+  for (SimulatedHost* host : simulator.get_hosts() | std::views::drop(1)) host->resume();
+  expect_current_chain(client);
+}
+
+TEST_F(EpochFollowerTest, OnlyReachableHolderSuppliesTheHandovers) {
+  for (SimulatedHost* host : simulator.get_hosts() | std::views::drop(1)) host->crash();
+  ClientCore& client = start_client();
   EXPECT_EQ(fetch_headers(client, 0), "ok");
   EXPECT_EQ(client.get_statistics().invalid_response_count, 0);
 }

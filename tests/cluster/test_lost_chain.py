@@ -122,6 +122,20 @@ class LostChainTest(RestoreTestCase):
         self.assert_payment_applies(cluster)
         self.assertEqual(cluster.fetch_node_status(PROVER)["epoch"], 0)
 
+    def test_client_leaves_the_hand_over_of_a_lost_chain(self):
+        cluster = self.cluster
+        self.change_membership()
+        self.create_lost_backup()
+        cluster.run_command("restore", self.get_path("lost-backup"), node=HOLDER)
+        for node in cluster.list_nodes():
+            if node["name"] != HOLDER:
+                cluster.restart_node(node["name"])
+        self.assert_payment_applies(cluster)
+        cluster.restart_node(HOLDER)
+        wait_until(f"{HOLDER} runs the lost epoch", lambda: self.fetch_status_number(HOLDER, "epoch") == 1)
+        for _ in range(5):
+            self.assert_payment_applies(cluster)
+
     def test_validator_with_an_unused_record_leaves_the_lost_chain(self):
         lost_height = self.create_lost_backup()
         (self.cluster.directory / f"keys/{VALIDATOR}.key.start-id").unlink()

@@ -44,6 +44,7 @@ ClientCore::ClientCore(Runtime runtime, const ChainContext& chain, ClientSetting
       follower_({.runtime = runtime,
                  .epochs = epochs_,
                  .timeout = settings_.attempt_timeout,
+                 .compares_holders = settings_.replica_count == 0 && settings_.producer_indexes.size() != 1,
                  .on_epoch_started = std::bind_front(&ProducerPool::set_membership, &pool_),
                  .on_response = [this](uint32_t producer_index, ClientResponse response, size_t encoded_size) {
                    std::ignore =

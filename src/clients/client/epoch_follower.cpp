@@ -1,5 +1,8 @@
 #include "client/epoch_follower.hpp"
 
+#include <algorithm>
+
+#include "chain/copy_guarantee.hpp"
 #include "client/response_visitor.hpp"
 #include "membership/messages.hpp"
 
@@ -8,6 +11,8 @@ namespace {
 
 /// While one producer supplies a long history, the others are not asked for each further batch of it.
 constexpr Duration report_delay = 100ms;
+/// How long after the first link the other holders may take to connect. It is below ClientSettings::attempt_timeout.
+constexpr Duration connection_delay_max = 1s;
 
 }  // namespace
 
@@ -18,6 +23,7 @@ EpochFollower::EpochFollower(Dependencies dependencies)
       epoch_time_(dependencies_.runtime.scheduler.get_time()) {}
 
 void EpochFollower::handle_connection(NodeId peer) {
+  if (peers_.empty()) connection_time_ = dependencies_.runtime.scheduler.get_time();
   report_epoch(peer, peers_[peer]);
 }
 
@@ -32,12 +38,43 @@ void EpochFollower::report_epoch(NodeId peer, Peer& state) const {
 }
 
 Status EpochFollower::handle_message(NodeId peer, ByteSpan message) {
-  const auto decoded = decode<MembershipMessage>(message);
+  auto decoded = decode<MembershipMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
   if (peer == bootstrap_peer) bootstrap_.note_response();
-  const auto* batch = std::get_if<HandoverBatch>(&*decoded);
+  auto* batch = std::get_if<HandoverBatch>(&*decoded);
   if (batch == nullptr) return {};
-  Status status = dependencies_.epochs.add_handovers(batch->handovers);
+  peers_[peer].handovers = std::move(batch->handovers);
+  return adopt_handovers(peer);
+}
+
+bool EpochFollower::is_confirmed(NodeId sender, const Handover& handover) const {
+  if (!dependencies_.compares_holders) return true;
+  const auto is_equal = [&](const Handover& other) {
+    return other.delta.epoch == handover.delta.epoch && other.finality.headers == handover.finality.headers;
+  };
+  uint32_t sender_count = 0;
+  uint32_t other_count = 0;
+  for (const auto& [peer, state] : peers_) {
+    if (peer != bootstrap_peer) ++(std::ranges::any_of(state.handovers, is_equal) ? sender_count : other_count);
+  }
+  const uint32_t holder_count = count_holders(dependencies_.epochs.get_chain()->membership);
+  if (3 * sender_count >= holder_count) return true;
+  // Over f holders include an honest one, which sends a true hand-over as soon as it has it.
+  if (3 * other_count >= holder_count) return false;
+  return sender == bootstrap_peer ||
+         dependencies_.runtime.scheduler.get_time() >= connection_time_ + connection_delay_max;
+}
+
+Status EpochFollower::adopt_handovers(NodeId peer) {
+  std::vector<Handover>& handovers = peers_[peer].handovers;
+  Status status;
+  size_t count = 0;
+  for (; status && count < handovers.size(); ++count) {
+    if (handovers[count].delta.epoch < epoch_) continue;
+    if (!is_confirmed(peer, handovers[count])) break;
+    status = dependencies_.epochs.add_handovers(std::span(handovers).subspan(count, 1));
+  }
+  if (!status || count == handovers.size()) handovers.clear();
   const std::shared_ptr<const ChainContext> chain = dependencies_.epochs.get_chain();
   if (std::exchange(epoch_, chain->membership.epoch) == chain->membership.epoch) return status;
   epoch_time_ = dependencies_.runtime.scheduler.get_time();
@@ -78,6 +115,14 @@ void EpochFollower::release_responses() {
 }
 
 void EpochFollower::handle_tick() {
+  std::vector<NodeId> senders;
+  for (const auto& [peer, state] : peers_) {
+    if (!state.handovers.empty()) senders.push_back(peer);
+  }
+  // A new epoch can close links. An invalid batch is dropped, so the sender's deferred responses become invalid.
+  for (const NodeId peer : senders) {
+    if (peers_.contains(peer)) std::ignore = adopt_handovers(peer);
+  }
   release_responses();
   if (dependencies_.runtime.scheduler.get_time() >= epoch_time_ + report_delay) {
     for (auto& [peer, state] : peers_) report_epoch(peer, state);
