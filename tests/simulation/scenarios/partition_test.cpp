@@ -31,7 +31,9 @@ class StakePartitionTest : public LoadedClusterTest {
 
 class LeaderWithoutProversTest : public LoadedClusterTest {
  protected:
-  void expect_progress_with_prover_links_of(const ClusterMember& connected_producer) {
+  using LoadedClusterTest::LoadedClusterTest;
+
+  void cut_prover_links_except(const ClusterMember& connected_producer) {
     HostList producers;
     HostList provers;
     for (ClusterMember& member : cluster.get_members()) {
@@ -40,13 +42,21 @@ class LeaderWithoutProversTest : public LoadedClusterTest {
         producers.push_back(&member.host);
     }
     cluster.get_network().partition(producers, provers);
+  }
 
+  void expect_progress_with_prover_links_of(const ClusterMember& connected_producer) {
+    cut_prover_links_except(connected_producer);
     cluster.wait_until("that producer leads", [&] { return &cluster.get_leader() == &connected_producer; }, 30s);
     // Such a block has several leases, whose proofs only the leader merges.
     for (int count = 0; count < 2000; ++count) cluster.get_workload().submit_transfer(1, 2, 1);
     wait_for_progress(30s);
     cluster.get_network().heal();
   }
+};
+
+class ProverHandoverTest : public LeaderWithoutProversTest {
+ protected:
+  ProverHandoverTest() : LeaderWithoutProversTest({.chain = {.governance_key_count = 3}}) {}
 };
 
 TEST_F(LeaderWithoutProversTest, OnlyProducerThatReachesTheProversTakesTheLead) {
@@ -95,6 +105,22 @@ TEST_F(LeaderWithoutProversTest, DegradedProducerKeepsProversThatNoOtherReaches)
   expect_progress_with_prover_links_of(producer);
   EXPECT_EQ(producer.get_number("degraded"), 1);
   set_latency(LinkSettings().latency);
+  cluster.finish();
+}
+
+TEST_F(ProverHandoverTest, ProversThatReachOneHolderEnterTheNextEpoch) {
+  ClusterMember& producer = get_successor(2);
+  cut_prover_links_except(producer);
+  const Submission& change = cluster.change_membership({});
+  cluster.wait_until("the change has a receipt", [&] { return change.record.has_value(); }, 30s);
+  ASSERT_EQ(change.record->outcome, Outcome::applied);
+  cluster.run_for(2s);
+  const uint64_t height = producer.get_number("last_header_height");
+  cluster.run_for(30s);
+  expect_known_failure("a prover needs a hand-over from more holders than may lie",
+                       [&] { EXPECT_GT(producer.get_number("last_header_height"), height); });
+  cluster.get_network().heal();
+  wait_for_progress(60s);
   cluster.finish();
 }
 
