@@ -11,7 +11,7 @@ failed after 10 s, with `not_ready` or `answer_invalid`. Without the change, non
 **Fix.** A hand-over that at most f holders have sent waits while over f connected holders have not sent it. Those include an honest one, so a true hand-over is only delayed.
 It also waits for the first second after the client's first link, in which the other links come up. The commands of a recovery still take one survivor's hand-over, which they must learn of.
 
-**Tests.** The three of `LostHandoverTest` and `test_client_leaves_the_hand_over_of_a_lost_chain` failed without the fix. `OnlyReachableHolderSuppliesTheHandovers` covers the other side. The tester's script then passed.
+**Tests.** The three of `LostHandoverTest` and `test_client_leaves_the_hand_over_of_a_lost_chain` failed without the fix. `OnlyReachableHolderSuppliesTheHandovers` covers the other side. The tester's script then passed, as did a run of 20 membership changes under load.
 
 **Cost.** A client enters an epoch with the (f + 1)-th holder's message instead of the first. One that reaches at most f holders of the genesis starts 1 s later. No message or format changes.
 
