@@ -243,6 +243,32 @@ class SignerTest(ControlCase):
         self.assertEqual(self.run_command("transaction", "submit", path)["outcome"], "applied")
         self.assertEqual(self.get_balance(50), "1004999.00")
 
+    def test_key_of_a_cosigner_removes_no_approval(self):
+        alice, bob, _, _ = self.set_signers(74)
+        carol, dave, _, _ = self.set_signers(75)
+        deal = *self.make_legs([(74, 75, 5000), (75, 74, 1), (76, 74, 1)]), "--idempotency-key", "deal"
+        sender = {"wallet": 74, "idempotency_key": "deal"}
+        cosigner = {"wallet": 75, "idempotency_key": "own"}
+        path, _ = self.create_draft(*deal)
+        self.run_command("transaction", "approve", path, key_file=alice, **sender)
+        content = path.read_bytes()
+        for command, options in (("approve", {"key_file": carol, **cosigner}),
+                                 ("sign", {"wallet": 76, "idempotency_key": "own"}),
+                                 ("sign", {"wallet": 76, "without_idempotency_key": True})):
+            message = self.assert_refused("draft_mismatch", "transaction", command, path, **options)
+            self.assertIn(f"--cosigner {options['wallet']}:KEY", message)
+            self.assertEqual(path.read_bytes(), content)
+
+        path, _ = self.create_draft(*deal, cosigner="75:own")
+        self.run_command("transaction", "approve", path, key_file=alice, **sender)
+        self.run_command("transaction", "approve", path, key_file=carol, **cosigner)
+        self.run_command("transaction", "sign", path, key_file=dave, **cosigner)
+        self.run_command("transaction", "sign", path, key_file=bob, **sender)
+        # A signature covers the public keys of all signers, and that of wallet 74 was unknown.
+        self.run_command("transaction", "sign", path, key_file=dave, **cosigner)
+        self.sign_draft(path, [76], idempotency_key="deal")
+        self.assertEqual(self.run_command("transaction", "submit", path)["outcome"], "applied")
+
     def test_draft_that_is_no_payment_needs_its_kind(self):
         alice, bob, carol, _ = self.set_signers(60)
         cancellation = "wallet", "cancel", "--wallet", 60, "--idempotency-key", "invoice-1"

@@ -137,6 +137,17 @@ Result<PaymentAttempt> choose_signer_attempt(const DraftOptions& options, const 
   return attempt->payment;
 }
 
+/// Fails if `payment` would replace an attempt of the cosigner that approvals cover.
+Status check_approvals_kept(const TransactionDraft& draft, AccountId account_id,
+                            const std::optional<PaymentAttempt>& payment) {
+  if (get_approvals(draft.transaction).empty() || draft.find_cosignature(account_id)->payment == payment) return {};
+  return make_error(
+      "draft_mismatch",
+      "the draft's approvals cover another idempotency key or attempt of wallet {0}, and would become "
+      "invalid. Draft it again, with --cosigner {0}:KEY or with wallet {0} as the first to approve or sign",
+      account_id);
+}
+
 /// Derives a cosigner's attempt from its own key, and checks that of the sender.
 Status apply_signer_key(const DraftOptions& options, const WalletConnection* connection, TransactionDraft& draft) {
   const AccountId account_id = options.signer.account_id;
@@ -149,7 +160,10 @@ Status apply_signer_key(const DraftOptions& options, const WalletConnection* con
     PROOFLEDGER_RETURN_IF_ERROR(attempt);
     payment = *attempt;
   }
-  if (!is_sender) draft.set_cosigner_payment(account_id, payment);
+  if (!is_sender) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_approvals_kept(draft, account_id, payment));
+    draft.set_cosigner_payment(account_id, payment);
+  }
   if (!is_sender || payment == draft.transaction.payment) return {};
   return make_error(
       "attempt_not_open",
