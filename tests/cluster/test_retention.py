@@ -1,13 +1,17 @@
 """Producers that prune, and clients that follow them to the archives."""
 
+import importlib
 import shutil
 import socket
+import sys
 import tomllib
 import unittest
+from functools import partial
 from pathlib import Path
 
 from api_client import call_operation, exercised_responses
 from harness import ClusterTestCase, wait_until
+from python_package import install_wheel
 
 # Under load, short block intervals fill a segment of 1,024 blocks in seconds.
 SETTINGS = ["producer.retention_block_count=16", "producer.snapshot_interval_transactions=4000",
@@ -50,6 +54,7 @@ class RetentionTest(ClusterTestCase):
         repeat = cluster.run_command(*correction, endpoints=",".join(endpoints), expected_exit_code=1)
         self.assertEqual(repeat["status"], "timeout", repeat)
         self.assertEqual(cluster.run_command(*correction)["outcome"], "applied")
+        self.assert_streams_wait_for_an_archive(cluster, endpoints)
 
         cluster.kill_node("producer-1")
         shutil.rmtree(producers[1]["data_directory"])
@@ -110,6 +115,22 @@ class RetentionTest(ClusterTestCase):
             path.write_bytes(content)
         cluster.start()
         wait_until("the old payment is indexed", lambda: is_indexed(old_payment))
+
+    def assert_streams_wait_for_an_archive(self, cluster, endpoints):
+        """`endpoints` reach no archive. A stream that follows, and a webhook, repeat each transient error."""
+        sys.path.insert(0, str(install_wheel(self.get_path("environment"))))
+        package = importlib.import_module("proofledger")
+        cursor = next(package.Client(cluster.genesis_file).stream_outcomes(3)).cursor
+        client = package.Client(cluster.genesis_file, endpoints=endpoints, timeout_seconds=2)
+
+        def is_archive_awaited(options):
+            with self.assertRaises(package.LedgerError) as caught:
+                next(client.stream_outcomes(follow=False, **options))
+            self.assertTrue(caught.exception.is_transient, caught.exception)
+            return "no archive has answered" in caught.exception.message
+
+        for options in {}, {"wallet": 3}, {"wallet": 3, "cursor": cursor}:
+            wait_until(f"the stream with {options} needs an archive", partial(is_archive_awaited, options))
 
     def assert_backup_needs_a_snapshot(self, cluster, node):
         cluster.stop()

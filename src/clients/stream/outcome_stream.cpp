@@ -37,6 +37,14 @@ tl::unexpected<Error> make_gap_error(const OutcomePosition& position) {
                     position.height);
 }
 
+/// Archives never prune, so on a chain that has one, "pruned" means that none has answered in time.
+Error classify_pruned_error(const Client& client, const Error& error) {
+  const std::shared_ptr<const ChainContext> chain = client.get_epochs().get_chain();
+  if (error.code != "pruned" || std::ranges::none_of(chain->membership.producers, &ProducerMember::is_archive))
+    return error;
+  return {"unavailable", "no archive has answered; " + error.message};
+}
+
 class WalletStream : public OutcomeStream {
  public:
   WalletStream(Client& client, AccountId account_id, bool checks_used_keys)
@@ -192,7 +200,8 @@ Result<std::unique_ptr<OutcomeStream>> OutcomeStream::open(Client& client, std::
                                                            const std::optional<OutcomeCursor>& cursor) {
   const Result<RegistryAnswer> head = client.prove_registry();
   PROOFLEDGER_RETURN_IF_ERROR(head);
-  if (cursor) PROOFLEDGER_RETURN_IF_ERROR(check_outcome_cursor(client, *head, *cursor));
+  if (const Status status = cursor ? check_outcome_cursor(client, *head, *cursor) : Status(); !status)
+    return tl::unexpected(classify_pruned_error(client, status.error()));
   std::unique_ptr<OutcomeStream> stream;
   if (account_id) {
     const bool has_whole_history = cursor && cursor->position <= OutcomePosition{1, 0};
@@ -220,7 +229,7 @@ Result<std::vector<StreamedOutcome>> OutcomeStream::read_page() {
   for (int count = 1; count < page_attempt_count_max && !page && page.error().code == "answer_invalid"; ++count)
     page = fetch_page(cursor_.position, round_end_->height);
   PROOFLEDGER_RETURN_IF_ERROR(client_.check_chain());
-  PROOFLEDGER_RETURN_IF_ERROR(page);
+  if (!page) return tl::unexpected(classify_pruned_error(client_, page.error()));
   PROOFLEDGER_RETURN_IF_ERROR(load_currencies(page->outcomes));
 
   accept_page();
