@@ -17,6 +17,8 @@ from definitions import SEEDS
 ROOT = Path(__file__).resolve().parents[2]
 BUILD_INPUTS = ["CHANGELOG.md", "CMakeLists.txt", "CMakePresets.json", "bench", "cmake", "examples", "packaging",
                 "python", "src", "tests", "docs/test-vectors.json"]
+# A mutant can loop for ever.
+TEST_TIMEOUT_S = 900
 # Those of header files are last, because they rebuild the most.
 MUTATIONS = sorted((mutation for path in sorted(ROOT.glob("tests/mutation/areas/*.py"))
                     for mutation in runpy.run_path(str(path))["MUTATIONS"]),
@@ -88,7 +90,11 @@ class SourceCopy:
         else:
             # The second pattern matches the instances of a parameterized test.
             command = [self.build_directory / "test-bin" / test.program, f"--gtest_filter={test.name}:*/{test.name}/*"]
-        result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        try:
+            result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+                                    timeout=TEST_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            return f"timeout after {TEST_TIMEOUT_S} s"
         if result.returncode == 0:
             return None
         seed_count = re.search(r"\d+ of \d+ seeds failed", result.stdout)
