@@ -68,6 +68,10 @@ class Sequence:
             rows = list({get_debt_id(row.amount): row for row in rows + self.random.choice(self.files).rows}.values())
         if kind == "add" or self.random.random() < 0.15:
             rows += self.create_debts(1)
+        # A first or last row with the sum of eight or more others is refused as a total.
+        for index in 0, -1:
+            if len(rows) > 8 and 2 * rows[index].amount == sum(row.amount for row in rows):
+                rows.insert(1, rows.pop(index))
         return File(rows, f"other-{len(self.trace)}" if kind == "results" else file.name)
 
     def start_run(self, file, options):

@@ -2,7 +2,7 @@
 
 from harness import DEFAULT_BALANCE
 from known_failure import expect_known_failure
-from payout_case import PayoutTestCase
+from payout_case import PayoutTestCase, Row
 
 
 class RewrittenIdTest(PayoutTestCase):
@@ -43,8 +43,24 @@ class RewrittenIdTest(PayoutTestCase):
         debit = self.pay_both_rows("2025-12-09,1042", '2025-12-09,"1,042"', '"46,000","1,042"', "46.000,1.042")
         self.assertEqual(debit, 100)
 
+    def test_number_that_lost_its_commas_or_apostrophes_is_not_paid_again(self):
+        debit = self.pay_both_rows('2027-01,"1,042"', "2027-01,1'042", '2027-01,"1,042.00"', "2027-01,1042")
+        self.assertEqual(debit, 100)
+
+    def test_partly_paid_file_keeps_its_grouped_numbers(self):
+        rows = [Row("e-1,042", 1, 100), Row("e-1,043", 2, 200)]
+        self.pay_separately(rows[0])
+        self.run_text('n,recipient,amount\n"1,042",1,1\n"1,043",2,2\n', 2, "3", id="e-{n}", plain_ids=True, resume=True)
+        self.assert_paid_exactly(rows)
+
+    def test_invoice_number_is_paid_although_a_month_is_a_used_key(self):
+        rows = [Row("2027-01", 1, 100), Row("INV-46418", 2, 200)]
+        self.pay_separately(rows[0])
+        self.run_payout(rows[1:])
+        self.assert_paid_exactly(rows)
+
     def test_number_that_lost_its_separators_or_became_a_month_is_not_paid_again(self):
-        for id_fields in ('2027-01,"1,042"', "2027-01,1042"), ("46418,7", "2027-01,7"):
+        for id_fields in ("2027-01,1.042", "2027-01,1042"), ("46418,7", "2027-01,7"):
             earlier_debit = DEFAULT_BALANCE - self.cluster.export_balances()[self.sender]
             for path in self.get_path("").glob(f"salaries-{self.sender}-*.results"):
                 path.unlink()

@@ -176,6 +176,15 @@ class WorkbookWriterTest(PayoutTestCase):
                               "B2 is a formula")
         self.assert_paid_exactly([])
 
+    def test_numbered_copy_of_rows_with_empty_last_cells_is_paid(self):
+        workbook = openpyxl.Workbook()
+        for cells in HEADER[1:], [1, 8, 250], [2, 3]:
+            workbook.active.append(cells)
+        workbook.save(self.get_path("sparse.xlsx"))
+        copy = run_command("payout", "add-ids", self.get_path("sparse.xlsx"), prefix="a-")["text"]
+        self.run_text(copy, 2, "11", plain_ids=True)
+        self.assert_paid_exactly([Row("a-1", 1, 800), Row("a-2", 2, 300)])
+
     def test_numbered_copy_has_no_formula_and_no_lost_value(self):
         def number_rows(note, expected_exit_code=0):
             def edit_sheet(_, sheet):

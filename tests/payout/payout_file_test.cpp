@@ -268,14 +268,17 @@ TEST_F(PayoutFileTest, NumberInThePositionOfAUnitIsRefused) {
 
 TEST_F(PayoutFileTest, NumberThatIsNoDateOrTotalIsRefused) {
   const std::string table = "id,recipient,amount\na,2,5\n";
-  for (const char* text : {"Amounts in USD 10", "Amounts in USD 50", "Amounts in USD,,10", "USD 10", "USD/10", "10 USD",
-                           "USD,,,0.1", "Amounts (1/10)", "Total amounts in USD 10", "January 2027 amounts in $10"}) {
+  for (const char* text :
+       {"Amounts in USD 10", "Amounts in USD 50", "Amounts in USD,,10", "USD 10", "USD/10", "10 USD", "USD,,,0.1",
+        "Amounts (1/10)", "Amounts 1:10", "USD 10/10", "Total amounts in USD 10", "January 2027 amounts in $10"}) {
     for (const std::string& file : {text + ("\n" + table), table + text})
       EXPECT_THAT(read_rows(file, 1, 500), StartsWith("error currency_mismatch")) << file;
   }
-  for (const char* text : {"Payroll in USD 2027-01-10", "Payroll 10.01.2027 (USD)", "Payments 1/10/27 10:30",
-                           "Payroll 10 January 2027 in USD", "\"Salaries for January 10, 2027\"", "Total: USD 10",
-                           "Total in USD,,10", "Currency,USD,Total,5.00"})
+  for (const char* text :
+       {"Payroll in USD 2027-01-10", "Payroll 10.01.2027 (USD)", "Payments 1/10/27 10:30",
+        "Payroll 10 January 2027 in USD", "\"Salaries for January 10, 2027\"", "Total: USD 10", "Total in USD,,10",
+        "Currency,USD,Total,5.00", "Payroll 20270131", "Payroll 202701", "Payroll 01/27", "Payments 1/10/2027 9:30",
+        "Payments 2027-01-10 09:30:15.123", "Payroll 1-15 January 2027", "Payroll January 1-15 2027"})
     EXPECT_EQ(read_rows(fmt::format("{}\n{}", text, table), 1, 500), "a>2:500") << text;
   EXPECT_EQ(read_rows(table + "Payroll January,,$5.00", 1, 500), "a>2:500");
 }
@@ -387,6 +390,27 @@ TEST_F(PayoutFileTest, EveryRowThatMayBeASubtotalIsListed) {
     for (const auto& [line_number, code] : row_errors) line_numbers.push_back(line_number);
     EXPECT_EQ(line_numbers, expected_line_numbers) << rows;
   }
+}
+
+TEST_F(PayoutFileTest, IdsWithoutDigitsAreNoLabelsIfSeveralAreNoSums) {
+  const std::string text =
+      "id,recipient,amount\nanna,2,3\nb1,3,7\nb2,3,5\nb3,42,5\ncarl,pl-0000000042-1135,10\nd1,4,4\ndora,5,4\n"
+      "emil,6,1\nfred,7,2\n";
+  EXPECT_THAT(read_rows(text, 9, 4100), StartsWith("anna>2:300"));
+  EXPECT_FALSE(read_file(text + "g1,2,5\ng2,3,6\nSales,8,11", 12, 6300));
+  EXPECT_THAT(row_errors, ElementsAre(Pair(13, "address_invalid")));
+}
+
+TEST_F(PayoutFileTest, FirstOrLastRowWithTheSumOfEightOthersIsRefusedWhateverItsId) {
+  const auto make_file = [](const auto&... rows) { return (std::string("id,recipient,amount\n") + ... + rows); };
+  const std::string first_row = "r-1,2,3\n";
+  const std::string other_rows = "r-2,2,1\nr-3,2,1\nr-4,2,1\nr-5,2,1\nr-6,2,1\nr-7,2,1\nr-8,2,1\n";
+  for (const std::string row : {"r-9,8,10\n", "Q1-Total,8,10\n", "Total,pl-0000000042-1135,10\n"}) {
+    EXPECT_THAT(read_rows(make_file(first_row, other_rows, row), 9, 2000), HasSubstr("line 10: id")) << row;
+    EXPECT_THAT(read_rows(make_file(row, first_row, other_rows), 9, 2000), HasSubstr("between two other rows")) << row;
+    EXPECT_TRUE(read_file(make_file(first_row, row, other_rows), 9, 2000)) << row;
+  }
+  EXPECT_TRUE(read_file(make_file(other_rows, "r-9,8,7"), 8, 1400));
 }
 
 // Each of these is also a file of intended payments; see journal/bugs/payouts/misread-under-own-control-values.md.

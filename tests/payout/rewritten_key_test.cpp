@@ -32,5 +32,12 @@ TEST(RewrittenKeyTest, OrdinaryKeyNeedsNoFurtherLookup) {
   EXPECT_THAT(list_keys("{id}", "2027-01-31"), IsEmpty());
 }
 
+TEST(RewrittenKeyTest, NumberAfterAPrefixIsNoSerialNumber) {
+  for (const char* key : {"INV-46418", "INV46418", "Invoice 46418", "refund-44926", "46418-A", "#46418", "INV-46418.1"})
+    EXPECT_THAT(list_keys("{id}", key), IsEmpty()) << key;
+  for (const char* key : {"s-$46418", "s-USD 46,418.00", "s-46.418,00 EUR", "s-CHF 46'418", "s-46418.00 USD"})
+    EXPECT_THAT(list_keys("s-{a}", key), Contains("s-2027-01-31")) << key;
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -31,3 +31,5 @@ Each of these files, with the same options, is also a list of intended payments.
 
 Refusing both is possible, so this shows only that no reader is right for both authors. It would refuse every small integer before a short invoice number, and every amount that equals its neighbour or the sum of two.
 Control values from the system that computed the payments expose all five.
+
+A [review](../../reviews/payout-file-checks.md) upheld the equality, but not that cost for a grand total of many rows, which is [now refused](grand-total-with-ordinary-id-paid.md). It also [narrowed the first check](ordinary-files-refused-as-misread.md).

@@ -18,5 +18,5 @@ A date in the template's own text costs nothing. An id with over 1,000 combinati
 
 | First paid as | Then | Fix | Why not |
 |---|---|---|---|
-| `1,042` or `46,418` | `1042`, or a date | Look up every format, or refuse formatted numbers in CSV | The formats are unbounded, and invoice and tax numbers such as `123.456` are ordinary |
+| `1.042` or `46 418`; with commas [only in a partly paid file](grouped-id-paid-again.md) | `1042`, or a date | Look up every format, or refuse formatted numbers in CSV | The formats are unbounded, and invoice and tax numbers such as `123.456` are ordinary |
 | `46418`, which is not the first of its month | `2027-01` | Look up every day | 62 look-ups for each row of the most common payroll |

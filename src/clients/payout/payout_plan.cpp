@@ -27,6 +27,8 @@ struct CheckedChunk {
   RowChunk rows;
   std::map<PaymentId, ChangedRow> changed_rows;
   std::vector<RowError> row_errors;
+  /// The first failure of check_digit_grouping().
+  std::optional<RowError> grouping_error;
 };
 
 std::string describe_operation(const PaymentResult& result, const Currency& currency) {
@@ -70,11 +72,15 @@ class PayoutPlanner {
  private:
   Status look_up_rows() {
     Status status;
+    bool has_used_id = false;
+    std::optional<RowError> grouping_error;
     const auto store_chunk = [&](Result<CheckedChunk> chunk) {
       if (!chunk) {
         status = tl::unexpected(chunk.error());
       } else {
         if (!chunk->rows.empty()) file_.rows.write_chunk(chunk->index, chunk->rows);
+        has_used_id |= !chunk->rows.empty();
+        if (!grouping_error) grouping_error = std::move(chunk->grouping_error);
         changed_rows_.merge(chunk->changed_rows);
         for (const auto& [line_number, error] : chunk->row_errors) errors_.add_error(line_number, error);
       }
@@ -83,6 +89,9 @@ class PayoutPlanner {
     for (size_t index = 0; status && index < file_.rows.get_chunk_count(); ++index)
       pipeline.start_task([this, index] { return look_up_chunk(index); });
     pipeline.finish_tasks();
+    // In a partly paid file, the remedy would change the ids of paid rows.
+    if (grouping_error && !has_used_id && errors_.get_status())
+      errors_.add_error(grouping_error->line_number, grouping_error->error);
     return status;
   }
 
@@ -124,6 +133,8 @@ class PayoutPlanner {
     std::map<PaymentId, std::pair<const PayoutRow*, std::string>> candidates;
     for (const PayoutRow& row : chunk.rows) {
       if (row.result.status != RowStatus::unknown) continue;
+      if (const Status status = check_digit_grouping(*key_template, row.key); !status && !chunk.grouping_error)
+        chunk.grouping_error = RowError{row.line_number, status.error()};
       Result<std::vector<std::string>> keys = list_earlier_keys(*key_template, row.key);
       if (!keys) {
         chunk.row_errors.push_back({row.line_number, keys.error()});

@@ -55,14 +55,32 @@ void add_number_forms(std::string_view field, char decimal_separator, std::set<s
   const std::string_view fraction = number.substr(std::min(integer_part.size() + 1, number.size()));
   if (!has_valid_groups(integer_part, decimal_separator) || fraction.find_first_not_of(digits) != std::string::npos)
     return;
-  std::erase_if(integer_part, [](char byte) { return byte < '0' || byte > '9'; });
-  add_dates(integer_part, forms);
-  // INV-1042 and 1042 are different invoices.
+  const bool is_grouped = std::erase_if(integer_part, [](char byte) { return byte < '0' || byte > '9'; }) != 0;
+  // INV-46418 is neither a date nor the invoice 46418, but USD 46,418.00 may be a date in a currency format.
   const bool has_label = field.find_first_not_of("0123456789.,' $") != std::string_view::npos;
+  if (!has_label || is_grouped || fraction.size() == 2) add_dates(integer_part, forms);
   if (!has_label && fraction.find_first_not_of('0') == std::string_view::npos) forms.insert(std::move(integer_part));
 }
 
+bool is_grouped_integer(std::string_view field) {
+  if (field.ends_with(".00")) field.remove_suffix(3);
+  return field.find_first_of(",'") != std::string_view::npos &&
+         field.find_first_not_of("0123456789,'") == std::string_view::npos && has_valid_groups(field, '.');
+}
+
 }  // namespace
+
+Status check_digit_grouping(const KeyTemplate& key_template, std::string_view key) {
+  if (key.find_first_of(",'") == std::string_view::npos) return {};
+  for (const std::string_view field : key_template.split_key(key)) {
+    if (!is_grouped_integer(field)) continue;
+    return make_error("id_invalid",
+                      "id {} has the number {}, whose separators depend on a cell's format; write the numbers of its "
+                      "column as digits alone",
+                      quote_field(key), quote_field(field));
+  }
+  return {};
+}
 
 Result<std::vector<std::string>> list_earlier_keys(const KeyTemplate& key_template, std::string_view key) {
   std::vector<std::string> keys{std::string(key)};

@@ -12,4 +12,8 @@ namespace proofledger {
 /// there are over 1,000.
 Result<std::vector<std::string>> list_earlier_keys(const KeyTemplate& key_template, std::string_view key);
 
+/// Fails with "id_invalid" if a field of `key` is a number such as 1,042 or 1'042. list_earlier_keys() has no such
+/// forms, so its row could be paid again as 1042. Points and spaces pass, because invoice and tax numbers have them.
+Status check_digit_grouping(const KeyTemplate& key_template, std::string_view key);
+
 }  // namespace proofledger

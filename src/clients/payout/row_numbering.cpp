@@ -12,7 +12,9 @@ namespace {
 constexpr std::string_view precision_line_prefix = "Decimals kept by the spreadsheet: ";
 
 /// The copy must pay what the original states, so only the text of a workbook that would become a formula changes.
-void append_fields(std::string& output, const CsvRecord& record) {
+/// A workbook omits a row's empty last cells, but in CSV a short row suggests a split amount. So its rows are padded to
+/// `column_count`.
+void append_fields(std::string& output, const CsvRecord& record, size_t column_count) {
   for (size_t index = 0; index < record.fields.size(); ++index) {
     const bool is_number = !record.cell_kinds.empty() && record.cell_kinds[index] == CellKind::formatted_number &&
                            record.fields[index].find(' ') == std::string::npos;
@@ -24,6 +26,8 @@ void append_fields(std::string& output, const CsvRecord& record) {
     for (const char byte : field) output.append(byte == '"' ? 2 : 1, byte);
     if (needs_quotes) output += '"';
   }
+  if (!record.cell_kinds.empty() && record.fields.size() < column_count)
+    output.append(column_count - record.fields.size(), record.delimiter);
   output += '\n';
 }
 
@@ -77,14 +81,16 @@ Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutP
   std::string output(profile.encoding.empty() ? "" : utf8_byte_order_mark);
   uint64_t row_count = 0;
   size_t record_offset = 0;
+  size_t column_count = 0;
   bool has_id_column = false;
   const auto copy_record = [&](const CsvRecord& record) {
     record_offset = output.size();
     if (record.kind == CsvRecordKind::header) {
       has_id_column = std::ranges::any_of(record.fields, [](const auto& name) { return is_same_column(name, "id"); });
       output += "id";
+      column_count = record.fields.size();
     }
-    append_fields(output, record);
+    append_fields(output, record, column_count);
   };
   std::string first_date_key;
   std::optional<size_t> exact_decimal_count;

@@ -25,7 +25,8 @@ struct RowLabel {
   bool has_address = false;
 };
 
-/// Adds an error for each row with a label whose amount is the sum of other rows. `labels` has one entry for each row.
+/// Adds an error for each row with a label whose amount is the sum of other rows, and for a first or last row with the
+/// sum of eight or more. `labels` has one entry for each row.
 void report_totals_rows(const RowStore& rows, std::span<const RowLabel> labels, Amount total_amount, RowErrors& errors);
 
 }  // namespace proofledger

@@ -61,7 +61,12 @@ bool is_ascii_digit(char16_t character) {
 /// Returns true if `text` has a digit outside its dates, years and times of day.
 bool has_undated_number(std::string_view text) {
   static const std::regex date_pattern(fmt::format(
-      R"(\b((\d\d?[-./]){{0,2}}(19|20)\d\d([-./]\d\d?){{0,2}}|\d\d?([-./]\d\d?){{2}}|\d\d(:\d\d){{1,2}}|\d\d?\.?[- ]({0})|({0})[- ]\d\d?)\b)",
+      // A date with an optional time.
+      R"(\b(((\d\d?[-./]){{0,2}}(19|20)\d\d([-./]\d\d?){{0,2}}|\d\d?([-./]\d\d?){{2}})( \d\d?(:\d\d){{1,2}}(\.\d{{1,9}})?)?|)"
+      // 20270131, 202701, 01/27 and 10:30.
+      R"(20\d\d(0[1-9]|1[0-2])([0-3]\d)?|(0[1-9]|1[0-2])/[2-4]\d|\d\d(:\d\d){{1,2}}|)"
+      // A day or a range of days beside a month.
+      R"((\d\d?-)?\d\d?\.?[- ]({0})|({0})[- ]\d\d?(-\d\d?)?)\b)",
       fmt::join(month_names, "|")));
   return std::ranges::any_of(text, is_ascii_digit) &&
          std::ranges::any_of(std::regex_replace(fold_text(text), date_pattern, " "), is_ascii_digit);
