@@ -157,6 +157,30 @@ class ImportTest(RestoreTestCase):
         run("transfer", "--from", WALLET, to=RECIPIENT, amount="0.01", idempotency_key="order-0", key_file=key_file)
         self.assertEqual(self.fetch_debit(), 1)
 
+    def test_frozen_wallet_repeats_a_cancellation_that_followed_a_lost_import(self):
+        run, authority = self.cluster.run_command, 8
+        height = int(run("registry", "apply", add_compliance_authority=authority)["height"])
+        wait_until("producer-0 has the role",
+                   lambda: self.cluster.fetch_node_status("producer-0")["finalized_height"] >= height)
+        self.back_up_holder("producer-0")
+        keys = self.write_keys([0])
+        run("wallet", "import", wallet=WALLET, keys=keys)
+        run("wallet", "cancel", wallet=WALLET, idempotency_key="order-1")
+        self.cluster.stop()
+        self.restore_holders()
+        run("cluster", "recover", accept="witnesses_missing")
+
+        run("wallet", "freeze", wallet=WALLET, authority=authority)
+        self.send_approved("wallet", "import", wallet=WALLET)
+        run("registry", "apply", resume_payments=True)
+        run("wallet", "import", wallet=WALLET, keys=keys)
+        self.assertEqual(self.pay_key(1)["outcome"], "sender_frozen")
+        run("wallet", "cancel", wallet=WALLET, idempotency_key="order-1")
+        run("wallet", "unfreeze", wallet=WALLET, authority=authority)
+        self.assertEqual(self.pay_key(1)["outcome"], "cancelled")
+        self.assertEqual(self.pay_key(2)["outcome"], "applied")
+        self.assertEqual(self.fetch_debit(), 1)
+
     def test_import_starts_again_after_a_restore(self):
         keys = self.pay_many_keys()
         token_file = issue_token(self.cluster, "slow", submissions_per_second=2000)

@@ -19,6 +19,10 @@ Only `begin_import` cannot wait, because it keeps refused transactions of format
 
 **Cost.** One approval for each lost change of a mode, and an imported wallet pays no key until its import has run again after the resumption. Outside a suspension, execution is unchanged.
 
+**A regression in the procedure**, found by a model tester on a real cluster. Only the mode `ids` cancels keys, so a cancellation that followed a lost import can no longer be repeated before the resumption. A request between the import and the
+cancellation pays the key. The manual now has the wallet frozen for that interval, which needs a compliance authority, and also stops its credits: `test_frozen_wallet_repeats_a_cancellation_that_followed_a_lost_import`.
+Cancellations in the mode `importing` were rejected, because a replaced key could then cancel a paid key before its import.
+
 ## A key recovery
 
 **Symptom.** A restore lost a completed recovery. The replaced key cancelled the approved request, so it keeps the wallet. The new owner cannot sign a rotation, and can only have the wallet frozen.
