@@ -2,7 +2,6 @@
 
 #include "base/hex.hpp"
 #include "chain/epoch_history.hpp"
-#include "chain/view_floor_margin.hpp"
 #include "governance/recovery_review.hpp"
 #include "governance/replica_selection.hpp"
 #include "support/test_chain.hpp"
@@ -384,16 +383,6 @@ TEST_F(GenerationDraftTest, GenerationRetiresKeptAccountsUnlessOverAThirdOfTheHo
   EXPECT_EQ(get_start().generation.first_retired_account, 4993U);
   EXPECT_THAT(list_warnings(), ElementsAre("witnesses_missing"));
   EXPECT_EQ(parse_edited_draft([](auto&, auto&) {}), "ok");
-}
-
-TEST_F(GenerationDraftTest, ViewFloorExceedsTheFinalGenerationByTheMargin) {
-  const View generation = derive_view_floor(wall_time_ms) - view_floor_margin;
-  get_inventory(0).finalized_generation = generation;
-  EXPECT_EQ(get_error_code(create_draft()), "ok");
-  get_inventory(1).finalized_generation = generation;
-  EXPECT_EQ(get_error_code(create_draft()), "recovery_invalid");
-  --get_inventory(1).finalized_generation;
-  EXPECT_EQ(get_error_code(create_draft()), "ok");
 }
 
 /// The holders' final state has 5,000 accounts. Holder 0 stores an opening, a payment, and one more block.

@@ -1,19 +1,19 @@
 # After a future view floor, a restore retires final wallets
 
-Fixed if that recovery started a generation, and otherwise open. **Found by** a model tester of [the rule for kept accounts](../../decisions/consensus/kept-accounts-follow-from-the-certificate.md), whose author had predicted it.
+Open; a fix was tried and undone. **Found by** a model tester of [the rule for kept accounts](../../decisions/consensus/kept-accounts-follow-from-the-certificate.md), whose author had predicted it.
 
 **Symptom.** A recovery had a view floor 10 minutes ahead, with `--accept view_floor_unexpected`. A wallet was then opened, and a backup ended at that block.
 The recovery from the backup retired the wallet, with no warning about it, in 2 of 2 runs. Programs from before the rule paid it, and so did the new ones without the future floor.
 
 **Cause.** Until the clocks reach the floor, every certificate's view is above its block's timestamp, which the holder takes as the sign of a later recovery.
 
-**Fix.** A generation's number is its view floor, and the state after the block has it. So a certificate up to 250 views above that number shows no later recovery.
-The draft of a recovery that may keep abandoned blocks refuses a floor in that range with `recovery_invalid`, so that a later recovery stays recognizable.
+**The attempt.** A generation's number is its view floor, and the state has it. So a holder took a certificate up to 250 views above that number as the generation's own, and a draft refused a floor in that range.
+That kept the wallets, unless the recovery had witnesses and so started no generation.
 
-**Tests.** `AccountOfTheLastFinalBlockIsNotRetiredAfterAFutureViewFloor`. `KeptAccountIsRetiredAfterAFutureViewFloor` repeats the [bug that the rule prevents](kept-blocks-without-their-start.md) with the lowest floor that the draft accepts.
-`ViewFloorExceedsTheFinalGenerationByTheMargin` covers the refusal.
+**Why it was undone.** A draft knows only the generations that over a third of the holders have finalized. A model tester reproduced what the author had predicted, in the simulator: a recovery kept an uncertified start with a future
+number, and an opening after it, with a floor 100 above that number. A second restore lost the new start, the wallet was not retired, and a payment to it was `applied`. In an abandoned fork, that pays a wrong owner.
+A retired wallet keeps its balance, so that is worse.
 
-**Cost.** Two such recoveries need floors over 1 s apart. No format changes.
+**Not built.** Reports could name the numbers of stored starts, but one liar could then refuse every floor. Votes could name the generation, which changes the certificates that released clients verify.
 
-**Still open.** A recovery with witnesses starts no generation, so no state has its floor, and the restore retires those wallets as before: `AccountOfTheLastFinalBlockIsNotRetiredAfterAFutureViewFloorWithoutAGeneration` is an expected failure.
-So it does after 250 failed views. A holder's stored recovery cannot replace the number, because it does not show whether the block came before or after it. Starting a generation with every recovery would, but voids all open transactions. Neither was built.
+**Tests.** `AccountOfTheLastFinalBlockIsNotRetiredAfterAFutureViewFloor` is an expected failure. `KeptAccountIsRetiredAfterAKeptStartWithAFutureViewFloor` was seen to fail with the attempt, and passes without it.

@@ -18,7 +18,7 @@ No block before the start certifies a retired account, so the count of a kept bl
 A view floor is a Unix time in units of 4 ms, and views advance far more slowly. So a certificate whose view exceeds its block's timestamp by over 1 s follows a recovery that came after the block.
 A holder that cannot read the certificate assumes one. The draft takes the highest certain count that over a third of the holders report.
 
-The rule errs towards retiring. It also applies to a copy that ends just after a recovery with witnesses, or after a `--view-floor` in the future that [started no generation](../../bugs/consensus/future-view-floor-retires-final-wallets.md).
+The rule errs towards retiring. It also applies to a copy that ends just after a recovery with witnesses, or after a `--view-floor` [in the future](../../bugs/consensus/future-view-floor-retires-final-wallets.md).
 That retires the wallets whose opening is final and not yet certified by a final block. No block of that chain has paid them.
 
 ## What remains
@@ -26,8 +26,7 @@ That retires the wallets whose opening is final and not yet certified by a final
 These follow from reading, and have no test. The second recovery still retires too little if:
 
 - the last final block has rules version 3 or lower, which has no count, or over a third of the holders lack its data;
-- its timestamp is not at least 1 s below the first recovery's view floor, as with a slow clock at the drafter;
-- the first recovery has kept the uncertified start of an earlier generation with a future number, and its floor is at most 250 above that number. The draft knows only final generations.
+- its timestamp is not at least 1 s below the first recovery's view floor, as with a slow clock at the drafter.
 
 The second generation's `lock_height` is that of the kept blocks, above the first loss. Clients compare header hashes, and not that height.
 The history checker's `addresses` check reports a retired wallet at or below that height, so a workload with such a copy would need an exception there.

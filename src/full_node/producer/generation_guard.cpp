@@ -145,10 +145,23 @@ std::optional<Height> GenerationGuard::find_start_height() const {
   return std::nullopt;
 }
 
+void GenerationGuard::report_kept_start(Height height) const {
+  const uint64_t number = operation_->start.generation.number;
+  if (std::exchange(reported_number_, number) == number) return;
+  context_.runtime.logger.error(
+      "generation {} cannot start, because the kept block at height {} starts generation {}; draft the recovery again "
+      "with a --view-floor above that",
+      number, height, dependencies_.pipeline.get_block(height).executed->generation_start->generation.number);
+}
+
 Height GenerationGuard::find_accepted_height() const {
   if (!is_pending()) return UINT64_MAX;
   const Height checked_height = check_retired_accounts().first;
   const std::optional<Height> start_height = find_start_height();
+  if (start_height && *start_height <= get_kept_height()) {
+    report_kept_start(*start_height);
+    return std::min(*start_height - 1, checked_height);
+  }
   return std::min(find_candidate_height(),
                   start_height && *start_height - 1 <= checked_height ? UINT64_MAX : checked_height);
 }

@@ -15,7 +15,8 @@ namespace proofledger {
 /// finalized state has that generation. Meanwhile the holder attests only the start's kept blocks, their descendants
 /// that have had custody, and a chain on which the start directly follows those. spec/generation.pml models these
 /// rules. Above the start's trusted_height, it also attests no such block that affects a retired account
-/// or, from rules version 4 on, certifies one.
+/// or, from rules version 4 on, certifies one. Nor does it attest a kept start whose number is at least the pending
+/// one, which could then never execute.
 class GenerationGuard {
  public:
   struct Dependencies {
@@ -84,6 +85,8 @@ class GenerationGuard {
   Height find_parent_height_max() const;
   /// Returns the height of the chain's first executed block that starts the pending generation or a later one.
   std::optional<Height> find_start_height() const;
+  /// Logs, once for each pending start, that the kept start at `height` has the same or a higher number.
+  void report_kept_start(Height height) const;
   uint64_t get_finalized_number() const;
 
   const Dependencies dependencies_;
@@ -96,6 +99,8 @@ class GenerationGuard {
   std::map<uint32_t, uint64_t> peer_numbers_;
   /// Caches the last block that passed check_retired_accounts() for `operation_`.
   mutable std::optional<BlockKey> checked_key_;
+  /// The number of the pending start at the last report_kept_start().
+  mutable uint64_t reported_number_ = 0;
 };
 
 }  // namespace proofledger

@@ -1,27 +1,22 @@
 #include "producer/producer_node.hpp"
 
-#include "chain/view_floor_margin.hpp"
 #include "runtime/event_trace.hpp"
 
 namespace proofledger {
 namespace {
 
-/// Returns StoredBlockList::kept_account_count for the state of `account_count` accounts and `generation` after
-/// `block`.
+/// Covers the views that fail between the draft of a recovery and the certificate of the next new block.
+constexpr uint64_t view_time_margin_ms = 1000;
+
+/// Returns StoredBlockList::kept_account_count for the state of `account_count` accounts after `block`.
 ///
-/// A view exceeds a block's timestamp only through a view floor. Unless that is `generation`, whose start precedes the
-/// block, a later recovery may have kept the block, and the start that retires its accounts may be lost. No block
-/// before that start certifies one of them.
-uint32_t count_kept_accounts(const HeaderStore& headers, const BlockDescriptor& block, uint32_t account_count,
-                             uint64_t generation) {
+/// A view exceeds a block's timestamp only through the view floor of a later recovery. If that has kept the block, the
+/// start that retires its accounts may be lost. No block before that start certifies one of them.
+uint32_t count_kept_accounts(const HeaderStore& headers, const BlockDescriptor& block, uint32_t account_count) {
   if (block.rules_version < RulesVersion::version_4 || block.certified_account_count >= account_count) return 0;
-  const uint32_t uncertified_count = account_count - block.certified_account_count;
   const Result<FinalityProof> proof = headers.read_finality_proof(block.height, 1);
-  if (!proof) return uncertified_count;
-  const View view = proof->certificate.vote.rank.view;
-  const bool is_view_of_generation = view > generation && view <= generation + view_floor_margin;
-  const View view_max = (block.timestamp_ms / milliseconds_per_view) + view_floor_margin;
-  return is_view_of_generation || view <= view_max ? 0 : uncertified_count;
+  const View view_max = (block.timestamp_ms + view_time_margin_ms) / milliseconds_per_view;
+  return proof && proof->certificate.vote.rank.view <= view_max ? 0 : account_count - block.certified_account_count;
 }
 
 }  // namespace
@@ -117,8 +112,7 @@ HolderInventory ProducerNode::collect_inventory(Height final_height) {
   StoredBlockList stored_blocks = block_scanner_.list_stored_blocks(
       final_height, account_count, replica_feed_.get_importer().is_complete() && descriptor != nullptr);
   if (descriptor != nullptr) {
-    stored_blocks.kept_account_count =
-        count_kept_accounts(*stores_.header_store, *descriptor, account_count, registry.get_generation());
+    stored_blocks.kept_account_count = count_kept_accounts(*stores_.header_store, *descriptor, account_count);
   }
   return {.state_height = height,
           .account_count = account_count,

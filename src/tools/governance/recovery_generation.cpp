@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/hex.hpp"
-#include "chain/view_floor_margin.hpp"
 
 namespace proofledger {
 namespace {
@@ -29,15 +28,6 @@ Value find_confirmed_value(const ReportedRecovery& reported, Field field) {
 /// Returns the number of the holder's finalized accounts whose ids no lost block can have given to other owners.
 uint32_t count_certain_accounts(const HolderInventory& holder) {
   return holder.account_count - std::min(holder.account_count, holder.stored_blocks.kept_account_count);
-}
-
-/// If the start is lost, only the view of its certificate shows that this recovery has kept a block.
-Status check_view_floor_margin(const ReportedRecovery& reported) {
-  const uint64_t generation = find_confirmed_value(reported, &HolderInventory::finalized_generation);
-  const View view_floor = reported.recovery.view_floor;
-  if (generation == 0 || view_floor > generation + view_floor_margin) return {};
-  return make_error("recovery_invalid", "view_floor is {}, expected above {}, which is generation {} plus {} views",
-                    view_floor, generation + view_floor_margin, generation, view_floor_margin);
 }
 
 struct ReportedBlock {
@@ -320,7 +310,6 @@ Result<std::optional<GenerationStart>> derive_generation_start(const ReportedRec
   start.holder_process_ids = list_holder_process_ids(reported);
   Generation& generation = start.generation;
   if (may_keep_abandoned_blocks(reported)) {
-    PROOFLEDGER_RETURN_IF_ERROR(check_view_floor_margin(reported));
     retire_accounts(generation, std::max(find_confirmed_value(reported, count_certain_accounts),
                                          reported.chain.genesis.account_count));
   }

@@ -1,5 +1,4 @@
 #include "availability/messages.hpp"
-#include "chain/view_floor_margin.hpp"
 #include "governance/recovery_review.hpp"
 #include "history/block_store.hpp"
 #include "simulation/recovery_operator.hpp"
@@ -84,10 +83,13 @@ class GenerationScenarioTest : public LoadedClusterTest {
     return kept_block;
   }
 
-  RecoveryDraft create_draft(std::optional<View> view_floor = std::nullopt) {
+  RecoveryDraft create_draft(std::optional<View> view_floor = std::nullopt,
+                             std::optional<uint32_t> placeholder_count = std::nullopt) {
     if (view_floor) {
-      return governance.create_draft(
-          {.accepted_warnings = {"witnesses_missing", "view_floor_unexpected"}, .view_floor = view_floor});
+      DraftRequest request{.accepted_warnings = {"witnesses_missing", "view_floor_unexpected"},
+                           .view_floor = view_floor};
+      request.generation_choices.placeholder_count = placeholder_count;
+      return governance.create_draft(request);
     }
     return governance.create_draft({.accepted_warnings = {"witnesses_missing", "nodes_missing"}});
   }
@@ -126,32 +128,61 @@ class GenerationScenarioTest : public LoadedClusterTest {
   }
 
   /// Recovers with a view floor 10 minutes ahead, which it returns, and replaces the backups.
-  View recover_with_future_view_floor() {
+  View recover_with_future_view_floor(uint32_t placeholder_count = RecoveryOperator::placeholder_count) {
     const View view_floor = derive_view_floor(get_holder(0).host.get_runtime().scheduler.get_wall_time_ms() + 600'000);
-    EXPECT_TRUE(governance.apply_draft(create_draft(view_floor)));
-    cluster.wait_until("the waiting transfer has a receipt", [&] { return waiting_transfer->record.has_value(); });
-    cluster.finish();
+    const RecoveryDraft draft = create_draft(view_floor, placeholder_count);
+    EXPECT_TRUE(governance.apply_draft(draft));
+    expect_generation(draft);
     crash_provers();
     cluster.run_for(1s);
     for (uint32_t index = 0; index < holder_count; ++index) backups[index] = get_holder(index).back_up_disk();
     return view_floor;
   }
 
-  /// A recovery with `first_floor` keeps an opening, and a second restore loses only its start.
-  void expect_kept_account_retired(std::optional<View> first_floor) {
-    const AccountId account_id = count_final_accounts();
+  /// Returns the generation's number. It has no placeholders, whose certified count would end the kept chain.
+  View start_future_generation_after_backups() {
+    restore_cluster();
+    const std::vector<DiskBackup> earlier_backups = backups;
+    const View view_floor = recover_with_future_view_floor(0);
+    backups = earlier_backups;
+    return view_floor;
+  }
+
+  /// Restores the cluster with all stored blocks, the last of which opens an account, and no new certificate.
+  const Submission& restore_after_stored_opening() {
     const Submission& opening = cluster.get_workload().submit_opening(0);
     cluster.run_for(300ms);
     for (uint32_t index = 0; index < holder_count; ++index) add_later_blocks(index);
     restore_cluster();
+    return opening;
+  }
+
+  /// Delays the leader's order of the block at `height` by 5 s.
+  void delay_block_order(Height height) {
+    cluster.get_network().set_delay_rule([height](const SentMessage& message) -> Duration {
+      if (message.channel != Channel::ordering) return 0s;
+      const auto order = decode_alternative<OrderingMessage, BlockOrder>(*message.bytes);
+      return order && order->manifest.descriptor.height == height ? 5s : 0s;
+    });
+  }
+
+  /// A recovery with `first_floor` keeps an opening, and a second restore loses only its start. Unless `delays_start`,
+  /// the first leader omits the start, but such a leader finalizes no block after a kept start.
+  void expect_kept_account_retired(std::optional<View> first_floor, bool delays_start = false) {
+    const AccountId account_id = count_final_accounts();
+    const Submission& opening = restore_after_stored_opening();
     const RecoveryDraft first = create_draft(first_floor);
-    // This leader finalizes the kept blocks, and does not order the start.
-    install_first_leader(first, "ignore-generation");
+    if (delays_start) {
+      delay_block_order(first.get_kept_height() + 1);
+    } else {
+      install_first_leader(first, "ignore-generation");
+    }
     ASSERT_TRUE(governance.apply_draft(first));
     add_final_headers(first.get_kept_height());
     ASSERT_EQ(cluster.get_finalized_height(), first.get_kept_height());
     ASSERT_EQ(count_final_accounts(), account_id + 1);
 
+    cluster.get_network().set_delay_rule({});
     restore_cluster();
     const RecoveryDraft second = create_draft(first_floor ? std::optional(*first_floor + 25'000) : std::nullopt);
     if (!first_floor) {
@@ -303,7 +334,27 @@ TEST_F(GenerationScenarioTest, KeptAccountIsRetiredAlthoughASecondRestoreLosesTh
 
 TEST_F(GenerationScenarioTest, KeptAccountIsRetiredAfterAFutureViewFloor) {
   restore_cluster();
-  expect_kept_account_retired(recover_with_future_view_floor() + view_floor_margin + 1);
+  expect_kept_account_retired(recover_with_future_view_floor() + 100);
+}
+
+TEST_F(GenerationScenarioTest, KeptAccountIsRetiredAfterAKeptStartWithAFutureViewFloor) {
+  expect_kept_account_retired(start_future_generation_after_backups() + 100, /*delays_start=*/true);
+}
+
+TEST_F(GenerationScenarioTest, KeptStartWithAHigherNumberDoesNotReplaceTheNewOne) {
+  const View view_floor = start_future_generation_after_backups();
+  const AccountId account_id = count_final_accounts();
+  restore_after_stored_opening();
+  const RecoveryDraft draft = create_draft();
+  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+  ASSERT_TRUE(governance.apply_draft(draft));
+  const Submission& payment = cluster.get_workload().submit_transfer(1, account_id, 1);
+  cluster.run_for(5s);
+  ASSERT_FALSE(payment.record) << "outcome " << get_outcome_name(payment.record.value().outcome);
+  EXPECT_EQ(get_holder(0).get_number("generation_pending"), 1);
+
+  ASSERT_TRUE(governance.apply_draft(create_draft(view_floor + 25'000)));
+  EXPECT_EQ(wait_for_outcome(payment), Outcome::unknown_recipient);
 }
 
 TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredWithoutAnEarlierRecovery) {
@@ -317,20 +368,8 @@ TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredAfterAFutur
   const View view_floor = recover_with_future_view_floor();
   const AccountId account_id = restore_after_final_opening();
   ASSERT_TRUE(governance.apply_draft(create_draft(view_floor + 25'000)));
-  EXPECT_EQ(wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1)), Outcome::applied);
-}
-
-TEST_F(GenerationScenarioTest, AccountOfTheLastFinalBlockIsNotRetiredAfterAFutureViewFloorWithoutAGeneration) {
-  for (const uint32_t index : {0U, 1U}) cluster.get_member(make_validator_id(index)).restore_disk({});
-  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
-  waiting_transfer = &cluster.get_workload().submit_transfer(3, 4, 1);
-  expect_finality_halt(2s);
-  const View view_floor = recover_with_future_view_floor();
-  ASSERT_THAT(cluster.get_checker().get_ledger().get_model().get_registry().generations, testing::IsEmpty());
-  const AccountId account_id = restore_after_final_opening();
-  ASSERT_TRUE(governance.apply_draft(create_draft(view_floor + 25'000)));
   const Outcome outcome = wait_for_outcome(cluster.get_workload().submit_transfer(1, account_id, 1));
-  expect_known_failure("the state lacks a future view floor that started no generation, so a restore retires accounts",
+  expect_known_failure("after a view floor in the future, a restore retires the accounts of the last final block",
                        [&] { EXPECT_EQ(outcome, Outcome::applied); });
 }
 
