@@ -456,11 +456,14 @@ TEST_F(RestartWithLostHeadersTest, NewReplicaCatchesUpPastAHeaderThatNoNodeHas) 
   restart_members([](ClusterMember& holder) { corrupt_headers(holder, lost_height, lost_height); });
   SimulatedReplica replica(cluster, 0);
   const auto expect_current_replica = [&] {
+    const TimePoint start_time = cluster.get_simulator().get_time();
     wait_for_progress();
     const Height height = cluster.get_finalized_height();
     cluster.wait_until("the replica serves", [&] {
-      return replica.get_status().is_serving() && replica.get_number("finalized_height") >= height;
+      return replica.get_status().is_serving() && replica.get_number("finalized_height") >= height &&
+             replica.get_number("live_source_count") == 4;
     });
+    EXPECT_LE(cluster.get_simulator().get_time() - start_time, 30s);
   };
   expect_current_replica();
   const LedgerChecker& ledger = cluster.get_checker().get_ledger();
