@@ -41,7 +41,8 @@ class HandoverForger final : public ForwardingTransport {
   }
 
   /// Everything in it verifies, except the certificate. That is either the epoch's unsigned base certificate in
-  /// disguise, or claims all validators with the signatures of the retired ones.
+  /// disguise, or claims all validators with the signatures of the retired ones. The height, and the view of a signed
+  /// certificate, exceed the chain's, so that no final header or later certificate refutes it first.
   Handover invent_handover(bool is_unsigned) const {
     const ChainContext& chain = context_.chain;
     const MembershipDelta delta{.epoch = chain.membership.epoch, .governance = make_own_governance()};
@@ -49,11 +50,11 @@ class HandoverForger final : public ForwardingTransport {
     const Status status = apply_slot_updates(membership, delta);
     PROOFLEDGER_ASSERT(status, "{}", status.error().message);
     const BlockHeader header{.epoch = delta.epoch,
-                             .height = chain.base_header.height + 1,
+                             .height = chain.base_header.height + 1'000'000,
                              .parent_hash = hash_header(chain.base_header),
                              .next_membership_hash = hash_membership(membership)};
     const BlockReference block = make_reference(header);
-    const View view = is_unsigned ? 0 : 1;
+    const View view = is_unsigned ? 0 : 1'000'000;
     const Vote vote{
         .epoch = delta.epoch, .rank = {view, 2}, .tip = block, .justify_rank = {view, 1}, .justify_tip = block};
     return {delta, {{header}, {vote, is_unsigned ? AggregateSignature() : sign_with_retired_keys(vote)}}};

@@ -164,13 +164,25 @@ TEST_F(HandoverScenarioTest, RevokedProvingKeyProvesNothing) {
   cluster.wait_until("the forger is replaced", [&] { return &cluster.get_leader() != &forger; });
   EXPECT_GT(cluster.get_member(make_producer_id(3)).get_number("proposals_rejected_total"), 0);
   cluster.finish();
+  // Holders also reject the forged state root by execution, and the checker uses the validators' verifier.
+  size_t received_count = 0;
+  for (const auto& [digest, observed] : cluster.get_checker().get_votes(/*epoch=*/1).get_proposals()) {
+    const auto& extension = observed.proposal.extension;
+    if (!extension || extension->headers.back().state_root != extension->headers.back().ordering_id) continue;
+    received_count += observed.receivers.size();
+    EXPECT_THAT(observed.voters, testing::IsEmpty());
+  }
+  EXPECT_GT(received_count, 0);
 }
 
 TEST_F(HandoverScenarioTest, AllProducersTogetherCannotForgeAHandover) {
   apply_change({.validators = {{.index = 5}, {.index = 6}}});
   for (uint32_t index = 0; index < 5; ++index) cluster.get_member(make_producer_id(index)).restart("forge-handover");
   cluster.run_for(3s);
-  EXPECT_GT(get_validator(0).get_number("handovers_rejected_total"), 0);
+  for (const uint32_t index : {0U, 1U}) {
+    EXPECT_GT(get_validator(index).get_number("handovers_rejected_total"), 0) << index;
+    EXPECT_EQ(get_validator(index).get_number("epoch"), 1) << index;
+  }
   cluster.finish();
 }
 

@@ -39,7 +39,8 @@ TEST_F(LongTailTest, UnprovableBlockInMidTailIsRebuiltAndEachTransferPaysOnce) {
 
 // The isolated leader's tail gets no custody, so the others' chain replaces all of it.
 TEST_F(LongTailTest, FullTailIsRolledBackAcrossPowerLosses) {
-  for (uint64_t operation_count = 0; operation_count < 4; ++operation_count) {
+  constexpr uint64_t crash_count = 4;
+  for (uint64_t operation_count = 0; operation_count <= crash_count; ++operation_count) {
     cluster.stop_load();
     cluster.finish();
     ClusterMember& leader = cluster.get_leader();
@@ -61,6 +62,8 @@ TEST_F(LongTailTest, FullTailIsRolledBackAcrossPowerLosses) {
     cluster.get_network().heal();
     ASSERT_TRUE(cluster.get_simulator().run_until(
         [&] { return leader.get_number("dropped_blocks_total") > dropped_count; }, 30s));
+    // A restart discards the rolled-back state, so the last leader continues with it.
+    if (operation_count == crash_count) break;
     leader.host.get_file_system().arm_crash(operation_count);
     cluster.wait_until("the former leader crashes", [&] { return !leader.host.is_running(); });
     leader.host.lose_power();
@@ -100,8 +103,14 @@ class ProvingJobTest : public testing::Test {
         [this, trigger] {
           if (trigger->target) cluster.get_member(*trigger->target).host.crash();
         });
+    const View view = cluster.get_view();
+    const NodeId leader = cluster.get_leader().get_id();
     submit_burst();
     wait_for_receipts();
+    // A new leader would also prove a stranded job.
+    if (trigger->target != leader) {
+      EXPECT_EQ(cluster.get_view(), view) << "message_index " << message_index;
+    }
     trigger->has_expired = true;
     if (trigger->target) cluster.get_member(*trigger->target).start_if_stopped();
     cluster.wait_until_ready();
@@ -176,11 +185,17 @@ TEST_F(IncidentTest, FetchFailsOverWhenAllSignersButOneAreSilent) {
   ClusterMember& fetcher = get_successor(3);
   get_successor(2).restart("refuse-to-serve");
   cluster.wait_until_ready();
-  install_faulty_leader("refuse-to-serve");
+  const ClusterMember& leader = install_faulty_leader("refuse-to-serve");
+  // Without the fetcher, custody needs the former leader.
+  cluster.wait_until_ready();
+  const Height height = cluster.get_finalized_height();
   fetcher.host.crash();
   cluster.run_for(2s);
+  ASSERT_GT(cluster.get_finalized_height(), height + 10);
   fetcher.restart();
   cluster.wait_until_ready();
+  EXPECT_GT(fetcher.get_number("block_requests_total"), 10);
+  EXPECT_EQ(&cluster.get_leader(), &leader);
   cluster.finish();
 }
 

@@ -73,6 +73,16 @@ class StaleMinorityTest : public LoadedClusterTest {
   StaleMinorityTest() : LoadedClusterTest({.chain = {.producer_count = 7}}) {}
 };
 
+/// The four silent holders are no release quorum, so only the missing confirmations end the readiness.
+TEST_F(StaleMinorityTest, ThreeIsolatedProducersDoNotConfirmEachOther) {
+  ClusterMember& producer = get_successor(2);
+  cluster.get_network().isolate({&producer.host, &get_successor(3).host, &get_successor(4).host});
+  cluster.run_for(2100ms);
+  EXPECT_FALSE(producer.get_status().is_ready);
+  cluster.get_network().heal();
+  cluster.finish();
+}
+
 TEST_F(StaleMinorityTest, TwoIsolatedProducersDoNotConfirmEachOther) {
   ClusterMember& producer = get_successor(2);
   cluster.get_network().isolate({&producer.host, &get_successor(3).host});
