@@ -1,4 +1,4 @@
-from definitions import Mutation, Test, disable_condition
+from definitions import Mutation, Test, disable_condition, make_scenario
 
 MUTATIONS = [
     disable_condition("account-read-unconfirmed", "src/full_node/queries/batching_reader.hpp", "!is_confirmed",
@@ -63,4 +63,12 @@ MUTATIONS = [
              "{.account_ids = {query.account_id}, .cost = slot_count",
              "{.cost = slot_count",
              [Test("ingress_tests", "IngressAccessTest.ScopedTokenReadsOnlyItsAccounts")]),
+    Mutation("pruned-error-names-no-archive", "src/full_node/queries/final_blocks.cpp",
+             'query_error.message += "; " + dependencies_.header_store.get_pruned_hint();', "",
+             [make_scenario("RetentionTest.PrunedLookUpNamesTheArchives")]),
+    Mutation("waiting-senders-have-one-rank", "src/full_node/admission/admission.cpp",
+             "push_item(get_partner_key(client, rank, now), rank,", "push_item(get_partner_key(client, rank, now), 0,",
+             [Test("ingress_tests", "SenderFairnessTest.LightSenderOvertakesTheBacklogOfItsOwnSession")]),
+    Mutation("light-sender-has-no-lane-share", "src/full_node/admission/admission.cpp", "/*is_sender_light=*/true",
+             "false", [Test("ingress_tests", "SenderFairnessTest.NearlyFullLaneTakesTheLightSendersOfABusySession")]),
 ]

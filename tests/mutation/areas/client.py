@@ -1,4 +1,4 @@
-from definitions import Mutation, Test, disable_check, disable_condition
+from definitions import Mutation, Test, disable_check, disable_condition, make_scenario
 
 ATTEMPTS = "src/clients/client/payment_attempts.cpp"
 GUARD = "src/clients/client/chain_guard.cpp"
@@ -72,4 +72,8 @@ MUTATIONS = [
     Mutation("one-producer-confirms-a-statement", "src/clients/client/query_dispatcher.cpp",
              "encode_page_content(*other) == encode_page_content(page)", "!encode_page_content(*other).empty()",
              [Test("wallet_tests", "StatementBalancesTest.OneProducerCannotOmitAFailureOrEntriesThatCancelOut")]),
+    disable_condition("answer-below-a-known-height", "src/clients/client/query_dispatcher.cpp",
+                      "*height < pending.height_min",
+                      [make_scenario(
+                           "CurrentReadTest.ClientReadsNoStateBelowTheHeightOfAValidatorDespiteALyingLeader")]),
 ]

@@ -58,4 +58,7 @@ MUTATIONS = [
              select_signer_test("SumOfDebitsDoesNotOverflow")),
     Mutation("hot-key-reserve", AUTHORITY, "return reserve->amount;", "return reserve->amount * 0;",
              select_signer_test("ReserveCountsOnceAndAVoidRefundsNothing")),
+    disable_condition("hot-key-release", "src/state_machine/ledger/transition.cpp",
+                      "exceeds_hot_key_release(transaction, context, state)",
+                      [Test("ledger_tests", "SignerTest.HotKeyReleasesNoMoreOfItsWalletsReservationThanItsLimit")]),
 ]

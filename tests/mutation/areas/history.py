@@ -22,4 +22,10 @@ MUTATIONS = [
     Mutation("unreadable-copy-counts-as-stored", "src/full_node/history/block_store.cpp",
              "verify_appended_blocks(segment_blocks);", "if (false) verify_appended_blocks(segment_blocks);",
              [Test("history_tests", "UnreadablePageTest.UnreadableAppendAfterAFailedReadIsFatal")]),
+    Mutation("remote-read-keeps-a-silent-holder", "src/full_node/recovery/remote_read_client.cpp",
+             "!send_request(request_id, request) && age", "age",
+             [make_scenario("ShardingTest.RemoteReadsFailOverFromLyingAndSilentHolders")]),
+    disable_condition("remote-chunk-unverified", "src/full_node/history/stored_outcomes.cpp",
+                      "chunk.tree.get_root() != root",
+                      [make_scenario("ShardingTest.RemoteReadsFailOverFromLyingAndSilentHolders")]),
 ]

@@ -1,4 +1,4 @@
-from definitions import SEEDS, Mutation, Test, disable_condition
+from definitions import SEEDS, Mutation, Test, disable_condition, make_scenario
 
 
 def make_change_test(name):
@@ -19,7 +19,8 @@ TRANSACTION = "src/state_machine/ledger/transaction.cpp"
 MUTATIONS = [
     disable_condition("nonce-check", "src/state_machine/ledger/transition.cpp",
                       "nonce_table.is_any_nonce_used(sender, {transaction.nonce, transaction.nonce})",
-                      [Test("ledger_tests", "ExecutorTest.RecognizesAResubmissionAfterExpiryAndKeyRotation"), SEEDS]),
+                      [Test("ledger_tests", "ExecutorTest.RecognizesAResubmissionAfterExpiryAndKeyRotation"), SEEDS,
+                       make_scenario("RecoveryTest.ReceiptsSurviveTwoPowerLossesOfAllNodes")]),
     disable_condition("witness-nonces", "src/state_machine/ledger/segment.cpp",
                       "!state.are_nonces_revealed(transaction)",
                       [Test("ledger_tests", "TreeAccountTest.AWitnessMustRevealTheNoncesOfItsTransactions")]),
@@ -66,10 +67,19 @@ MUTATIONS = [
                       ".roles.empty()", [make_registry_test("WitnessInsideABlockCannotRedeemMoreThanTheSupply")]),
     Mutation("registry-in-state-root", "src/state_machine/ledger/state_hash.cpp", ", *registry_hash)", ")",
              [make_registry_test("StateRootBindsEachSupply"),
-              make_registry_test("WitnessCannotInventOrOmitTheRegistry")]),
+              make_registry_test("WitnessCannotInventOrOmitTheRegistry"),
+              make_scenario("TransactionKindsTest.SnapshotSyncRejectsAnInventedSupply")]),
     disable_condition("copy-guarantee", "src/state_machine/ledger/transition.cpp",
                       "!check_copy_guarantee(*context.membership, *next)",
                       [make_change_test("ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVersion1")]),
     Mutation("unusable-key", "src/state_machine/ledger/segment.cpp", "= find_unprovable_transactions(",
              "= find_invalid_signatures(", [Test("ledger_tests", "SegmentTest.RejectsAnUnusableAccountKey")]),
+    Mutation("segment-signatures", "src/state_machine/ledger/segment.cpp", "invalid_indexes.empty()", "true",
+             [make_scenario("TransactionKindsTest.ProducerCannotIssueInTheNameOfAnIssuer"),
+              Test("ledger_tests", "SegmentTest.RejectsABadSignatureAtEveryPosition"),
+              make_scenario("LongTailTest.UnprovableBlockInMidTailIsRebuiltAndEachTransferPaysOnce")]),
+    Mutation("rollback-keeps-the-accounts", "src/state_machine/ledger/executor.cpp",
+             "store_.revert(get_executed_span(*tail_.back()));", "{}",
+             [make_scenario("LongTailTest.FullTailIsRolledBackAcrossPowerLosses"),
+              make_scenario("LongTailTest.UnprovableBlockInMidTailIsRebuiltAndEachTransferPaysOnce")]),
 ]

@@ -37,4 +37,8 @@ MUTATIONS = [
              select_test("DownloadTest.CertificateWithoutAQuorumIsRefused")),
     disable_condition("snapshot-of-another-branch", DOWNLOAD, "make_header_name(*header) != name",
                       select_test("DownloadTest.TakesTheNewestIntactSnapshotOfItsBranch")),
+    Mutation("unlisted-runs-are-ignored", BRANCH_SELECTION, "if (!*can_end) continue;",
+             "if (!*can_end || true) continue;", select_test("ShippingTest.LostHeadHidesNoShippedBlock")),
+    Mutation("later-branch-is-ignored", "src/full_node/backup/branch_coverage.cpp", "timestamp_ms < head_.timestamp_ms",
+             "timestamp_ms < UINT64_MAX", select_test("LostHeadTest.LowerBranchNeedsAChoice")),
 ]
