@@ -114,6 +114,7 @@ TEST_F(LostHeadTest, LowerBranchNeedsAChoice) {
   fork_chain(1100, 10);
   ship_chain(holder);
   const auto new_keys = ship_without_head(restored_holder, 7);
+  ASSERT_EQ(get_error_code(download()), "history_forked");
   EXPECT_THAT(download().error().message, testing::HasSubstr(format_header_name(restored_holder.get_name(1010))));
   EXPECT_EQ(download({.head = restored_holder.get_name(1010)}).value().last_block_height, 1010);
   erase_objects(new_keys, "/headers/");
