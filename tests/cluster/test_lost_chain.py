@@ -133,8 +133,9 @@ class LostChainTest(RestoreTestCase):
         self.assert_payment_applies(cluster)
         cluster.restart_node(HOLDER)
         wait_until(f"{HOLDER} runs the lost epoch", lambda: self.fetch_status_number(HOLDER, "epoch") == 1)
-        for _ in range(5):
-            self.assert_payment_applies(cluster)
+        heights = [int(self.assert_payment_applies(cluster)["height"]) for _ in range(5)]
+        balance = cluster.run_command("wallet", "balance", wallet=1, allow_stale=True)
+        self.assertGreaterEqual(int(balance["final_height"]), heights[0])
 
     def test_validator_with_an_unused_record_leaves_the_lost_chain(self):
         lost_height = self.create_lost_backup()

@@ -114,6 +114,24 @@ class HaltedReadTest(ClusterTestCase):
         self.assert_stale_commands_work()
 
 
+class SurvivorReadTest(ClusterTestCase):
+    def test_erased_holders_do_not_hide_the_epoch_of_the_only_survivor(self):
+        # Three of five holders are no release quorum, so the erased ones stay in epoch 0.
+        cluster = self.workspace.start_cluster(producers=5, validators=4, provers=1)
+        cluster.run_command("cluster", "add", "validator")
+        height = int(self.assert_payment_applies(cluster)["height"])
+        wait_until("the survivor has the payment",
+                   lambda: cluster.fetch_node_status("producer-4")["finalized_height"] >= height)
+        for node in cluster.list_nodes():
+            if node["name"] != "producer-4":
+                cluster.kill_node(node["name"])
+        for name in ("producer-0", "producer-1"):
+            shutil.rmtree(cluster.get_node(name)["data_directory"])
+            cluster.restart_node(name)
+        balance = cluster.run_command("wallet", "balance", wallet=1, allow_stale=True)
+        self.assertGreaterEqual(int(balance["final_height"]), height)
+
+
 class DirectoryExportTest(ClusterTestCase):
     def export_directory(self, directory, **options):
         return run_command("export", "balances", data_directory=directory, genesis=self.cluster.genesis_file, **options)

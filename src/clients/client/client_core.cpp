@@ -45,11 +45,16 @@ ClientCore::ClientCore(Runtime runtime, const ChainContext& chain, ClientSetting
                  .epochs = epochs_,
                  .timeout = settings_.attempt_timeout,
                  .compares_holders = settings_.replica_count == 0 && settings_.producer_indexes.size() != 1,
+                 .is_lagging =
+                     [this](uint32_t producer_index, Height height) {
+                       return settings_.allows_stale_reads && pool_.has_reported_height_below(producer_index, height);
+                     },
                  .on_epoch_started = std::bind_front(&ProducerPool::set_membership, &pool_),
-                 .on_response = [this](uint32_t producer_index, ClientResponse response, size_t encoded_size) {
-                   std::ignore =
-                       record_status(producer_index, check_response(producer_index, std::move(response), encoded_size));
-                 }}) {
+                 .on_response =
+                     [this](uint32_t producer_index, ClientResponse response, size_t encoded_size) {
+                       std::ignore = record_status(producer_index,
+                                                   check_response(producer_index, std::move(response), encoded_size));
+                     }}) {
   runtime.scheduler.schedule_periodic(client_tick_interval, [this] { handle_tick(); });
 }
 

@@ -48,14 +48,20 @@ Status EpochFollower::handle_message(NodeId peer, ByteSpan message) {
 }
 
 bool EpochFollower::is_confirmed(NodeId sender, const Handover& handover) const {
-  if (!dependencies_.compares_holders) return true;
+  // The verification rejects a hand-over without a header.
+  if (!dependencies_.compares_holders || handover.finality.headers.empty()) return true;
   const auto is_equal = [&](const Handover& other) {
     return other.delta.epoch == handover.delta.epoch && other.finality.headers == handover.finality.headers;
   };
   uint32_t sender_count = 0;
   uint32_t other_count = 0;
   for (const auto& [peer, state] : peers_) {
-    if (peer != bootstrap_peer) ++(std::ranges::any_of(state.handovers, is_equal) ? sender_count : other_count);
+    if (peer == bootstrap_peer) continue;
+    if (std::ranges::any_of(state.handovers, is_equal)) {
+      ++sender_count;
+    } else if (!dependencies_.is_lagging(peer.index, handover.finality.headers.front().height)) {
+      ++other_count;
+    }
   }
   const uint32_t holder_count = count_holders(dependencies_.epochs.get_chain()->membership);
   if (3 * sender_count >= holder_count) return true;

@@ -23,6 +23,8 @@ class EpochFollower {
     Duration timeout;
     /// If false, one sender always suffices.
     bool compares_holders = false;
+    /// If it returns true, that holder does not delay a hand-over at `height` by not sending it.
+    std::function<bool(uint32_t producer_index, Height height)> is_lagging;
     std::function<void(const ChainContext&)> on_epoch_started;
     /// Receives each deferred response once its epoch is known, or after the timeout.
     std::function<void(uint32_t producer_index, ClientResponse, size_t encoded_size)> on_response;

@@ -66,6 +66,11 @@ void ProducerPool::dial_all_archives() {
   }
 }
 
+bool ProducerPool::has_reported_height_below(uint32_t index, Height height) const {
+  const auto& status = producers_[index].status;
+  return status && status->finalized_height < height;
+}
+
 bool ProducerPool::is_responsive(uint32_t index) const {
   const auto& start_time = producers_[index].silence_start_time;
   return !start_time || get_time() - *start_time < settings_.attempt_timeout;

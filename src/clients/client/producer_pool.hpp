@@ -31,6 +31,8 @@ class ProducerPool {
   const std::vector<uint32_t>& get_indexes() const { return indexes_; }
   /// Here and below, a connection counts only after confirm_connection().
   bool is_connected(uint32_t index) const { return index < producers_.size() && producers_[index].is_confirmed; }
+  /// Returns true if the producer's latest status has a finalized height below `height`.
+  bool has_reported_height_below(uint32_t index, Height height) const;
   /// Returns false if the producer has left a status poll unanswered, and sent nothing else, for attempt_timeout.
   bool is_responsive(uint32_t index) const;
   /// Returns true after a third of that time, or sooner if the link's recent round trips were much shorter.
