@@ -15,7 +15,8 @@ New payments are above that head, and look-ups of ids already have an id proof. 
 **Tests.** "the only URL cannot replay a lost receipt that is over 128 blocks old" and "the only URL cannot answer a repeated key with a lost receipt that is over 128 blocks old" in `rollback.test.ts`
 failed without the fix. `DeclaredLossTest.NewClientTakesNoLostReceiptBeforeTheDeclaration` was an expected failure, and now also covers a submission.
 
-**Cost.** With one URL, the SDK sends one more status query for up to 1,024 repeated old keys, and one account query for each sender of old nonces. In C++, an old receipt takes one more round trip, and
+**Cost.** With one URL, the SDK sends one more status query for up to 1,024 repeated old keys, and one account query for each sender of old nonces, [16 at a time](old-nonce-senders-proved-serially.md).
+A scoped token therefore reads an old nonce's status through one URL only once `salt-accounts` has run, if version 0.1 created the accounts. In C++, an old receipt takes one more round trip, and
 `attempt_timeout` if the other producers are connected but silent. No format changed.
 
 | What remains | Why |

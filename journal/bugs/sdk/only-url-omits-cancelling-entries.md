@@ -17,5 +17,6 @@ Two more gaps were in the SDK. A wallet that the genesis lacks now starts at 0, 
 
 **Cost.** In the SDK, 29 µs and 370 bytes for each random key, up to 100,000 attempts. From one replica, a statement of 50,000 entries took 0.42 to 0.44 s of CPU time instead of 0.18 to 0.19, in three alternating runs,
 because it now reads receipts. With one URL, a scoped token cannot stream an account whose proof would expose an unsalted one, until `salt-accounts` has run.
+The stream of a placeholder then fails with `unknown_account`, where it used to be empty.
 
 **What remains** is in the decision. "as the only URL does not hide entries that cancel out from a resumed stream" is an expected failure.

@@ -51,6 +51,7 @@ export interface CallScope extends QueryScope {
 
 /** A producer charges a query quota for each 1,024 rows. */
 export const statusRowCountMax = 1024;
+const concurrentAccountCountMax = 16;
 
 /** The verified queries that a client and its wallets share. */
 export class Session {
@@ -188,16 +189,27 @@ export class Session {
 
   /** Throws if no header hash confirms a receipt, and the current state shows its nonce as unused. */
   async #checkUsedNonces(producer: Producer, outcomes: FinalOutcome[]): Promise<void> {
-    const accounts = new Map<number, FinalAccount>();
-    for (const { height, transaction } of outcomes.filter((outcome) => !this.tracker.isLinked(outcome))) {
-      const { sender } = transaction;
-      const account = accounts.get(sender) ?? (await this.fetchAccount(this.createScope(), sender, anyTimeMs));
-      accounts.set(sender, account);
-      const nonce = BigInt(getRecordedNonces(transaction).first);
-      const hasNonce = ({ first, last }: NonceRange) => BigInt(first) <= nonce && nonce <= BigInt(last);
-      if (nonce >= account.nextNonce && !account.usedNonces.some(hasNonce) && !account.omittedNonces.some(hasNonce))
-        throw new LostProofError(producer, height);
-    }
+    const unchecked = outcomes.filter((outcome) => !this.tracker.isLinked(outcome));
+    const accounts = new Map<number, Promise<FinalAccount>>();
+    // The queries share the token's quota, so each waits while another advances.
+    const progress = { lastOutcomeTimeMs: 0 };
+    const checkOutcomes = async () => {
+      for (let outcome = unchecked.pop(); outcome !== undefined; outcome = unchecked.pop()) {
+        const { sender } = outcome.transaction;
+        const query = accounts.get(sender) ?? this.fetchAccount(this.createScope(progress), sender, anyTimeMs);
+        accounts.set(sender, query);
+        const account = await query;
+        progress.lastOutcomeTimeMs = performance.now();
+        const nonce = BigInt(getRecordedNonces(outcome.transaction).first);
+        const hasNonce = ({ first, last }: NonceRange) => BigInt(first) <= nonce && nonce <= BigInt(last);
+        if (nonce >= account.nextNonce && !account.usedNonces.some(hasNonce) && !account.omittedNonces.some(hasNonce))
+          throw new LostProofError(producer, outcome.height);
+      }
+    };
+    // After a failure, the other workers start no further query.
+    await Promise.all(Array.from({ length: concurrentAccountCountMax }, checkOutcomes)).finally(() =>
+      unchecked.splice(0),
+    );
   }
 
   async #queryPayments(producer: Producer, keys: PaymentKey[], heightMin: number): Promise<PaymentState[]> {

@@ -230,6 +230,22 @@ void describe("after a rollback of every disk, which no generation declares", ()
     });
   });
 
+  test("the only URL proves the senders of old surviving nonces concurrently", async (context) => {
+    const keys = [30, 31, 32, 33].map((sender) => ({ sender, nonce: 0n }));
+    const operation = createTransferOperation("surviving");
+    await Promise.all(keys.map(({ sender, nonce }) => cluster.sendTransactions(sender, [{ nonce, operation }])));
+    await cluster.advanceChain((await cluster.createClient().getRegistry()).height + 130);
+    const accountPaths = new Set<string>();
+    const url = await startMockProducer(context, ({ path, forward }) =>
+      path.startsWith("/v1/accounts") && accountPaths.add(path).size < keys.length
+        ? createProblem("not_ready")
+        : forward(cluster.listUrls()[0]),
+    );
+    const statuses = await cluster.createClient({ urls: [url], timeoutMs: 60_000 }).getStatuses(keys);
+    assert.ok(statuses.every(({ status }) => status === "final"));
+    assert.equal(accountPaths.size, keys.length);
+  });
+
   test("two nodes that have missed the rollback do not confirm each other's lost header", async (context) => {
     let hasReplayed = false;
     const startStaleUrl = () =>
