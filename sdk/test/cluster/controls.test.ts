@@ -182,6 +182,21 @@ test("a key recovery's due time includes a pause before the request, and the mar
     assert.ok(Number(proof.proof.account.controls?.recovery?.request?.due_time_ms) < expectedMs - 86_000_000);
   }
 
+  await context.test("and with two URLs is the later of that date and the one of their lower offset", async () => {
+    const { recovery, proof } = await owner.getAccount();
+    assert.ok(Number(recovery?.request?.due_time_ms) >= expectedMs);
+    const provenOffsetMs = expectedMs - Number(proof.proof.account.controls?.recovery?.request?.due_time_ms);
+    const startOffsetUrl = (offsetMs: number) =>
+      startMockProducer(context, ({ path, forward }) =>
+        path === "/v1/status" ? { recovery_time_offset_ms: offsetMs } : forward(firstUrl),
+      );
+    for (const excessMs of [-1, 0, 1]) {
+      const urls = await Promise.all([excessMs, 1000].map((addedMs) => startOffsetUrl(provenOffsetMs + addedMs)));
+      const account = await cluster.createClient({ urls, attemptTimeoutMs: 30_000 }).getAccount(20);
+      assert.equal(Number(account.recovery?.request?.due_time_ms), expectedMs + Math.max(excessMs, 0));
+    }
+  });
+
   let checkpoint: string | undefined;
   await context.test("and is a lower bound if the request's header is pruned or precedes the checkpoint", async () => {
     await cluster.runCommand("cluster", "add", "validator");
