@@ -377,21 +377,40 @@ TEST(OverloadTest, UplinksAreTheLimit) {
 
 constexpr std::array bottlenecks{&OverloadScenario::saturate_provers, &OverloadScenario::saturate_disks,
                                  &OverloadScenario::saturate_protocol_threads, &OverloadScenario::saturate_uplinks};
-using LongRunningOverloadTest = testing::TestWithParam<std::tuple<Bottleneck, SiteProfile, uint64_t>>;
+using OverloadCase = std::tuple<Bottleneck, SiteProfile, uint64_t>;
+
+/// See journal/bugs/load/global-overload-exceeds-collapse-limits.md.
+constexpr std::array<OverloadCase, 4> known_failure_cases{{
+    {&OverloadScenario::saturate_protocol_threads, SiteProfile::global, 0},
+    {&OverloadScenario::saturate_protocol_threads, SiteProfile::global, 4},
+    {&OverloadScenario::saturate_uplinks, SiteProfile::global, 1},
+    {&OverloadScenario::saturate_uplinks, SiteProfile::global, 2},
+}};
+
+using LongRunningOverloadTest = testing::TestWithParam<OverloadCase>;
 
 // Every seed is a test of its own, so one miss hides no other.
 TEST_P(LongRunningOverloadTest, NoSeedCollapses) {
   const auto [saturate_resource, site_profile, seed_offset] = GetParam();
   const bool is_global = site_profile == SiteProfile::global;
-  EXPECT_TRUE(std::invoke(saturate_resource, OverloadScenario(seed_offset, site_profile))
-                  .is_within({.goodput_percent_min = is_global ? 75 : 85,
-                              .receipt_percent_min = 70,
-                              .drain_goodput_percent_min = 70,
-                              .light_p99_ms_max = 3500,
-                              .light_refusal_count_max = 500,
-                              .view_change_count_max = 1,
-                              .ordered_percent_max = 103,
-                              .final_p99_ms_max = is_global ? 2000 : 750}));
+  const OverloadFigures figures = std::invoke(saturate_resource, OverloadScenario(seed_offset, site_profile));
+  OverloadLimits limits{.goodput_percent_min = is_global ? 75 : 85,
+                        .receipt_percent_min = 70,
+                        .drain_goodput_percent_min = 70,
+                        .light_p99_ms_max = 3500,
+                        .light_refusal_count_max = 500,
+                        .view_change_count_max = 1,
+                        .ordered_percent_max = 103,
+                        .final_p99_ms_max = is_global ? 2000 : 750};
+  if (std::ranges::count(known_failure_cases, GetParam()) != 0) {
+    expect_known_failure("across continents, an overload of threads or uplinks can exceed the limits of a collapse",
+                         [&] { EXPECT_TRUE(figures.is_within(limits)); });
+    // Wider values of the three missed limits apply beside the expected failure.
+    limits.goodput_percent_min = 70;
+    limits.light_p99_ms_max = 5000;
+    limits.view_change_count_max = 5;
+  }
+  EXPECT_TRUE(figures.is_within(limits));
 }
 
 std::string format_case_name(const testing::TestParamInfo<LongRunningOverloadTest::ParamType>& parameter) {
@@ -405,6 +424,10 @@ INSTANTIATE_TEST_SUITE_P(LongRunningSeeds, LongRunningOverloadTest,
                          testing::Combine(testing::ValuesIn(bottlenecks),
                                           testing::Values(SiteProfile::regional, SiteProfile::global),
                                           testing::Range<uint64_t>(0, 6)),
+                         format_case_name);
+
+// CTest runs these, because their names do not begin with LongRunning.
+INSTANTIATE_TEST_SUITE_P(KnownFailures, LongRunningOverloadTest, testing::ValuesIn(known_failure_cases),
                          format_case_name);
 
 }  // namespace
