@@ -2,6 +2,7 @@
 
 import os
 from pathlib import Path
+from unittest import mock
 
 from harness import ClusterTestCase, wait_until
 from test_backup_disk_faults import PAGE_SIZE, inject_unreadable_page
@@ -39,6 +40,15 @@ class UnreadableSectorTest(ClusterTestCase):
             self.cluster.kill_node(name)
             path = max(self.get_data_directory(name).rglob(pattern))
             self.assert_node_starts(name, path, (path.stat().st_size - 1) // PAGE_SIZE * PAGE_SIZE)
+        self.assert_audit_passes(self.cluster)
+
+    def test_first_pages_of_headers_and_certificates(self) -> None:
+        for name in (HOLDER, VALIDATOR):
+            wait_until(f"{name} has a final header", lambda: self.cluster.fetch_node_status(name)["finalized_height"])
+            self.cluster.kill_node(name)
+            path = max(self.get_data_directory(name).rglob("*.headers"))
+            with mock.patch.dict(os.environ, PROOFLEDGER_SECOND_BAD_PAGE_FILE=str(path.with_suffix(".certificates"))):
+                self.assert_node_starts(name, path, 0)
         self.assert_audit_passes(self.cluster)
 
     def test_offsets_and_handovers(self) -> None:

@@ -1,6 +1,7 @@
 // Stores that have lost their newest head, and further objects.
 
 #include "objects/object_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -77,6 +78,22 @@ TEST_F(LostHeadTest, BlocksOfAnUnpublishedRunAreKept) {
   EXPECT_EQ(read_last_downloaded_key(), holder.get_key(15));
 }
 
+TEST_F(LostHeadTest, BlocksOfAnUnpublishedRunAreKeptIfTheirUploadFollowsTheirListing) {
+  append_timed_blocks(holder, 10);
+  ship_chain(holder, 0, 7);
+  append_timed_blocks(holder, 5);
+  const auto new_keys = ship_without_head(holder, 7);
+  erase_objects(new_keys, "/published/");
+  for (const Height height : {15U, 12U, 11U, 13U, 14U}) {
+    get_store().unlisted_keys.insert(keys.get_block_key(holder.get_key(height)));
+    const Result<DownloadReport> report = download();
+    ASSERT_EQ(get_error_code(report), "ok") << height;
+    EXPECT_EQ(report->last_block_height, 15);
+  }
+  erase_objects(new_keys, "/blocks/");
+  EXPECT_EQ(get_error_code(download()), "object_damaged");
+}
+
 TEST_F(LostHeadTest, StartWithoutItsMarkerOrRunNeedsAChoice) {
   append_timed_blocks(holder, 10);
   ship_chain(holder);
@@ -100,6 +117,19 @@ TEST_F(LostHeadTest, MissingBlockIsAnUnfinishedUploadOnlyWithinOneStep) {
   std::string warning;
   EXPECT_EQ(download({.on_warning = [&](std::string_view text) { warning = text; }}).value().last_block_height, 14);
   EXPECT_THAT(warning, testing::HasSubstr("omitting 59 blocks"));
+}
+
+TEST_F(LostHeadTest, DownloadWithoutShippedBlocksIsNotComplete) {
+  append_timed_blocks(holder, 10);
+  ship_chain(holder);
+  append_timed_blocks(holder, 5);
+  erase_objects(ship_without_head(holder), "/headers/");
+  ASSERT_EQ(download().value().last_block_height, 15);
+  erase_block(12);
+  const Result<DownloadReport> report = download();
+  const bool is_complete = report && report->backup.inventory.is_complete();
+  expect_known_failure("a store without its newest head, run and one block equals one with an interrupted upload",
+                       [&] { EXPECT_FALSE(is_complete); });
 }
 
 TEST_F(LostHeadTest, EmptySegmentHidesNoLaterObject) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "objects/object_store.hpp"
 
@@ -49,12 +50,15 @@ class MemoryObjectStore final : public ObjectStore {
     const std::lock_guard lock(mutex_);
     std::vector<std::string> names;
     for (const auto& [key, content] : objects) {
-      if (key.starts_with(prefix) && key > previous_key) names.push_back(key.substr(prefix.size()));
+      if (key.starts_with(prefix) && key > previous_key && !unlisted_keys.contains(key))
+        names.push_back(key.substr(prefix.size()));
     }
     return check_availability().map([&] { return names; });
   }
 
   std::map<std::string, Bytes> objects;
+  /// Listings omit these, as if they were written just afterwards.
+  std::set<std::string> unlisted_keys;
   uint32_t failure_domain;
   bool is_down = false;
   /// The next request that succeeds clears it.

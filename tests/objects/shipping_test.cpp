@@ -164,7 +164,9 @@ TEST_F(ShippingTest, StartWithoutAHeadNeedsAChoiceAfterAFailureAtAnyWrite) {
       if (write_count == 0 || write_count == 4) {
         EXPECT_EQ(download().value().last_header.height, write_count == 0 ? 10 : 11);
       } else {
-        EXPECT_THAT(download().error().message, testing::HasSubstr(format_header_name(holder.get_name(10))));
+        const Result<DownloadReport> refusal = download();
+        ASSERT_EQ(get_error_code(refusal), "history_forked");
+        EXPECT_THAT(refusal.error().message, testing::HasSubstr(format_header_name(holder.get_name(10))));
         EXPECT_EQ(download({.head = holder.get_name(10)}).value().last_header.height, 10);
       }
       ASSERT_EQ(shipper.ship_next_blocks(11, generations).value(), 11);

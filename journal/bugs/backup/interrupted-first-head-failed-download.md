@@ -9,6 +9,6 @@
 **Fix.** A run that may be the first of a generation gets a marker under `splits/` before it, and one under `published/` after its head. `download` skips a run with only the first, whose blocks no shipper has reported as shipped.
 A head that is lost later still needs a choice. Following the start instead would take a rehearsal whose head was deleted.
 
-**Test.** `StartWhoseHeadWasNeverWrittenDiffersFromOneWhoseHeadIsLost` fails each write in turn. The first test is unchanged, and passed 400 of 400 runs.
+**Test.** `StartWithoutAHeadNeedsAChoiceAfterAFailureAtAnyWrite` fails each write in turn, and expects the refusal again since a [later fix](lost-head-with-its-headers.md). The first test is unchanged, and passed 400 of 400 runs.
 
 **Cost.** After the first recovery: two small objects for each start of a generation or of a shipping process, and a second read of each shipped header.

@@ -10,7 +10,7 @@
 Blocks that continue the last header by their parents' ids are on that chain, and the recovery keeps them like any uncertified block. The start of a generation is not followed, because it may be a rehearsal's.
 
 One exception remains. A shipper uploads 64 blocks in parallel, so a crash, and any listing of a live chain, can show blocks behind a gap. Within that distance of the last header they are omitted with a warning:
-no restore could use them, and a store that had lost them too would show nothing.
+no restore could use them, and a store that had lost them too would show nothing. `DownloadWithoutShippedBlocksIsNotComplete` is its expected failure, and a [review](../../reviews/download-coverage-and-header-pages.md) has the argument.
 
 **Test.** `LostHeadTest` in `tests/objects` and in `test_object_lost_heads.py`. The three cluster tests failed before the fix.
 

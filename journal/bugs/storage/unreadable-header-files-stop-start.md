@@ -8,7 +8,7 @@
 
 **Fix.** That height needs only an upper bound, and the size of the header file gives one. Files without a readable identity count as unreadable to their end. Without `replacements`, the bound is the last header that begins in the file's last page.
 
-**Test.** `BadSectorsAtTheStartOfBothFilesAreNotFatal` and `BadSectorsAtTheEndOfBothFilesAndInTheReplacementsHideNoFinalHeight` failed before the fix.
+**Test.** `BadSectorsAtTheStartOfBothFilesAreNotFatal` and `BadSectorsAtTheEndOfBothFilesAndInTheReplacementsHideNoFinalHeight` failed before the fix, as does the cluster test `test_first_pages_of_headers_and_certificates`.
 
 **Cost.** With all three unreadable, `stored_final_height` can be up to a page of headers too high. The node then waits for that height, and a recovery that surveys it can lock no lower one.
 

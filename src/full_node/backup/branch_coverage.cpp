@@ -48,9 +48,23 @@ class CoverageCheck {
     return block ? block : add_advice(block.error(), keys_.get_block_key(key));
   }
 
+  /// Returns the listed blocks, and those of the runs after the head, which a shipper may have uploaded between the
+  /// two listings.
+  std::set<BlockKey> collect_newest_blocks() const {
+    std::set<BlockKey> blocks(branch_.newest_objects.blocks.begin(), branch_.newest_objects.blocks.end());
+    for (const HeaderName& name : branch_.newest_objects.runs | std::views::keys) {
+      if (name.height <= head_.height) break;
+      // check_run() reports an unreadable run, and an older one is of a lost branch.
+      const auto run = read_header_run(stores_, keys_, name);
+      if (!run || check_age(run->entries.back().header.timestamp_ms, keys_.get_run_key(name))) continue;
+      for (const auto& [header, certificate] : run->entries) blocks.insert({header.height, header.ordering_id});
+    }
+    return blocks;
+  }
+
   Status follow_later_blocks() {
     BlockKey parent{head_.height, head_.ordering_id};
-    for (const BlockKey& key : branch_.newest_objects.blocks | std::views::reverse) {
+    for (const BlockKey& key : collect_newest_blocks()) {
       if (key.height != parent.height + 1 || key.height > height_max_) continue;
       const auto ordered = read_block(key);
       PROOFLEDGER_RETURN_IF_ERROR(ordered);

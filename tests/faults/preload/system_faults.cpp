@@ -3,6 +3,7 @@
 // initialization deadlocks in a daemon. If PROOFLEDGER_SYNC_STALL_NAME is set, an fdatasync() also waits while the
 // directory of its file has an entry of that name. If PROOFLEDGER_BAD_PAGE_FILE is set, a pread() of that file fails
 // if it covers one of the PROOFLEDGER_BAD_PAGE_COUNT pages (by default 1) from the offset PROOFLEDGER_BAD_PAGE_OFFSET.
+// The same pages of PROOFLEDGER_SECOND_BAD_PAGE_FILE fail too.
 // An fdatasync() fails with ENOSPC while PROOFLEDGER_DISK_FULL_FILE exists, relative to the directory of its file.
 
 #include <sys/syscall.h>
@@ -21,6 +22,11 @@ bool has_trigger_file(int descriptor, const char* name) {
   std::error_code error;
   const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
   return access((path.parent_path() / name).c_str(), F_OK) == 0;
+}
+
+bool is_same_file(int descriptor, const char* path) {
+  std::error_code error;
+  return path != nullptr && std::filesystem::equivalent("/proc/self/fd/" + std::to_string(descriptor), path, error);
 }
 
 }  // namespace
@@ -51,14 +57,14 @@ extern "C" int fdatasync(int descriptor) {
 
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   static const char* const bad_file = std::getenv("PROOFLEDGER_BAD_PAGE_FILE");
+  static const char* const second_bad_file = std::getenv("PROOFLEDGER_SECOND_BAD_PAGE_FILE");
   static const char* const bad_offset_text = std::getenv("PROOFLEDGER_BAD_PAGE_OFFSET");
   static const char* const bad_count_text = std::getenv("PROOFLEDGER_BAD_PAGE_COUNT");
   if (bad_file != nullptr && bad_offset_text != nullptr) {
     const off_t bad_offset = std::strtol(bad_offset_text, nullptr, 10);
     const off_t bad_size = 4096 * (bad_count_text != nullptr ? std::strtol(bad_count_text, nullptr, 10) : 1);
-    std::error_code error;
     if (offset < bad_offset + bad_size && bad_offset < offset + static_cast<off_t>(size) &&
-        std::filesystem::equivalent("/proc/self/fd/" + std::to_string(descriptor), bad_file, error)) {
+        (is_same_file(descriptor, bad_file) || is_same_file(descriptor, second_bad_file))) {
       errno = EIO;
       return -1;
     }
