@@ -28,7 +28,8 @@ class CorporateFileReadingTest(PayoutTestCase):
         # A spreadsheet exports the displayed text.
         write_csv(self.get_path("invoices.csv"), HEADER, [("1,042", 1, "1.25")])
         write_csv(self.get_path("unformatted.csv"), HEADER, [(1042, 1, "1.25")])
-        for name in "invoices.xlsx", "invoices.csv", "unformatted.csv":
+        # The formatted files run both before and after the payment.
+        for name in "invoices.xlsx", "invoices.csv", "unformatted.csv", "invoices.csv", "invoices.xlsx":
             self.try_payout(self.get_path(name), id="invoice-{Invoice}", currency="USD", count=1, total="1.25")
         debit = self.get_debit()
         self.assertEqual(debit, 125)

@@ -53,6 +53,26 @@ class RewrittenIdTest(PayoutTestCase):
         self.run_text('n,recipient,amount\n"1,042",1,1\n"1,043",2,2\n', 2, "3", id="e-{n}", plain_ids=True, resume=True)
         self.assert_paid_exactly(rows)
 
+    def test_recorded_file_without_a_final_row_keeps_its_grouped_numbers(self):
+        rows = [Row("e-1,042", 1, 100), Row("e-1,043", 2, 200)]
+        self.register_rows(rows)
+        self.run_text('n,recipient,amount\n"1,042",1,1\n"1,043",2,2\n', 2, "3", id="e-{n}", plain_ids=True)
+        self.assert_paid_exactly(rows)
+
+    def test_refusal_of_a_form_that_version_0_3_0_paid_says_how_to_keep_the_id(self):
+        rows = [Row("e-46", 1, 100), Row("e-01/2027", 1, 100), Row("e-1,042", 1, 100)]
+        for row in rows[:2]:
+            self.pay_separately(row)
+        for field, remedy, new_field, template in (("46.000", "write 46, which keeps the id", "46", "e-{n}"),
+                                                   ("01/2027", "keep the id: read more or less", "2027", "e-01/{n}"),
+                                                   ("1,042", "keep the ids: give its --results", "e-1,042", "{n}")):
+            self.results_file.unlink(missing_ok=True)
+            output = self.run_text(f'n,recipient,amount\n"{field}",1,1\n', 1, "1", 1, id="e-{n}", plain_ids=True)
+            self.assert_error(output, "id_invalid", remedy)
+            self.assertIn("If an earlier run had this form", output["error"]["message"])
+            self.run_text(f'n,recipient,amount\n"{new_field}",1,1\n', 1, "1", id=template, plain_ids=True, resume=True)
+        self.assert_paid_exactly(rows)
+
     def test_invoice_number_is_paid_although_a_month_is_a_used_key(self):
         rows = [Row("2027-01", 1, 100), Row("INV-46418", 2, 200)]
         self.pay_separately(rows[0])

@@ -401,6 +401,15 @@ TEST_F(PayoutFileTest, IdsWithoutDigitsAreNoLabelsIfSeveralAreNoSums) {
   EXPECT_THAT(row_errors, ElementsAre(Pair(13, "address_invalid")));
 }
 
+TEST_F(PayoutFileTest, RowThatEqualsASumAtEveryIndexPassesInASeparateFile) {
+  const std::string header = "id,recipient,amount\n";
+  const std::string rent_rows = "r-1,42,5\nr-2,42,5\nr-3,42,5\nr-4,42,5\n";
+  const std::string deposit_row = "deposit,pl-0000000042-1135,10\n";
+  EXPECT_THAT(read_rows(header + rent_rows + deposit_row, 5, 3000), HasSubstr("or to a separate file"));
+  EXPECT_TRUE(read_file(header + rent_rows, 4, 2000));
+  EXPECT_TRUE(read_file(header + deposit_row, 1, 1000));
+}
+
 TEST_F(PayoutFileTest, FirstOrLastRowWithTheSumOfEightOthersIsRefusedWhateverItsId) {
   const auto make_file = [](const auto&... rows) { return (std::string("id,recipient,amount\n") + ... + rows); };
   const std::string first_row = "r-1,2,3\n";

@@ -50,6 +50,7 @@ class PayoutPlanner {
     Result<EarlierResults> earlier = read_payout_results(options_.results_file, file_);
     PROOFLEDGER_RETURN_IF_ERROR(earlier);
     earlier_ = std::move(*earlier);
+    report_grouping_error();
     auto recorded = earlier_.rows.begin();
     file_.rows.update_rows([&](PayoutRow& row) {
       const RowStatus status = row.result.status;
@@ -72,15 +73,13 @@ class PayoutPlanner {
  private:
   Status look_up_rows() {
     Status status;
-    bool has_used_id = false;
-    std::optional<RowError> grouping_error;
     const auto store_chunk = [&](Result<CheckedChunk> chunk) {
       if (!chunk) {
         status = tl::unexpected(chunk.error());
       } else {
         if (!chunk->rows.empty()) file_.rows.write_chunk(chunk->index, chunk->rows);
-        has_used_id |= !chunk->rows.empty();
-        if (!grouping_error) grouping_error = std::move(chunk->grouping_error);
+        has_used_id_ |= !chunk->rows.empty();
+        if (!grouping_error_) grouping_error_ = std::move(chunk->grouping_error);
         changed_rows_.merge(chunk->changed_rows);
         for (const auto& [line_number, error] : chunk->row_errors) errors_.add_error(line_number, error);
       }
@@ -89,10 +88,14 @@ class PayoutPlanner {
     for (size_t index = 0; status && index < file_.rows.get_chunk_count(); ++index)
       pipeline.start_task([this, index] { return look_up_chunk(index); });
     pipeline.finish_tasks();
-    // In a partly paid file, the remedy would change the ids of paid rows.
-    if (grouping_error && !has_used_id && errors_.get_status())
-      errors_.add_error(grouping_error->line_number, grouping_error->error);
     return status;
+  }
+
+  /// Exempts a payout that has begun, because removing the separators would change ids that are paid or in flight.
+  void report_grouping_error() {
+    if (!grouping_error_ || has_used_id_ || !errors_.get_status()) return;
+    if (std::ranges::all_of(earlier_.rows, [](RecordedResult row) { return row.state == RecordedState::absent; }))
+      errors_.add_error(grouping_error_->line_number, grouping_error_->error);
   }
 
   /// Runs on any thread. Returns no rows if all ids are unused.
@@ -280,6 +283,8 @@ class PayoutPlanner {
   RowErrors& errors_;
   PayoutPlan plan_;
   EarlierResults earlier_;
+  bool has_used_id_ = false;
+  std::optional<RowError> grouping_error_;
   std::map<PaymentId, ChangedRow> changed_rows_;
   uint32_t unrecorded_count_ = 0;
   std::string first_unrecorded_row_;

@@ -75,8 +75,9 @@ Status check_digit_grouping(const KeyTemplate& key_template, std::string_view ke
   for (const std::string_view field : key_template.split_key(key)) {
     if (!is_grouped_integer(field)) continue;
     return make_error("id_invalid",
-                      "id {} has the number {}, whose separators depend on a cell's format; write the numbers of its "
-                      "column as digits alone",
+                      "id {} has the number {}, whose separators depend on a cell's format. If an earlier run had "
+                      "this form, keep the ids: give its --results file, or read whole ids from a column. Otherwise "
+                      "write the column's numbers as digits alone",
                       quote_field(key), quote_field(field));
   }
   return {};

@@ -108,8 +108,12 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
     if (field.find('+') != std::string_view::npos && is_scientific_number(field))
       return make_field_error("is in scientific notation, which may have lost digits");
     if (is_error_value(field)) return make_field_error("is a spreadsheet's error value");
-    if (!is_from_message && field.ends_with(".000") && field.size() <= 7 && remove_zero_fraction(field) != field)
-      return make_field_error("is ambiguous: its point may mark decimals or thousands; write it without one");
+    if (!is_from_message && field.ends_with(".000") && field.size() <= 7 && remove_zero_fraction(field) != field) {
+      return make_field_error(
+          fmt::format("is ambiguous: its point may mark decimals or thousands. If an earlier run had this form, write "
+                      "{0}, which keeps the id. Otherwise write {0} or {0}000, as in any earlier run",
+                      remove_zero_fraction(field)));
+    }
     field = remove_zero_fraction(field);
     // A spreadsheet drops leading zeros, and the file must have the same ids afterwards.
     if (has_only_digits(field)) {
@@ -123,8 +127,9 @@ Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fie
       return make_field_error(fmt::format("contains the separator {} of --id", quote_field(separator)));
     if (!is_from_message && is_localized_date(fields[index]))
       return make_field_error(
-          "is a date in a spreadsheet's format, so its id may have changed; write it as 2027-01-31 or 2027-01, as in "
-          "any earlier run. If it is no date, keep the id, and read more or less of it from the column with --id");
+          "is a date in a spreadsheet's format, so its id may have changed. If an earlier run had this form, or it is "
+          "no date, keep the id: read more or less of it from the column with --id. Otherwise write it as 2027-01-31 "
+          "or 2027-01, as in any earlier run");
   }
   return check_row_key(key).map([&] { return std::move(key); });
 }

@@ -46,7 +46,7 @@ Error make_totals_error(const std::string& key, std::string_view remedy) {
 }
 
 void add_error(const LabelledRow& row, TotalsErrors& errors) {
-  const std::string remedy = row.has_address ? "move it away from the rows that it equals"
+  const std::string remedy = row.has_address ? "move it away from the rows that it equals, or to a separate file"
                                              : "write its recipient as " + format_address(row.recipient);
   errors.try_emplace(row.line_number, make_totals_error(row.key, remedy));
 }
