@@ -57,6 +57,16 @@ class ReplicaTest(ClusterTestCase):
         for replicas in ["producer-0", "127.0.0.1:1@x"]:
             cluster.transfer(1, 2, "1.00", replicas=replicas, expected_exit_code=2)
 
+    def test_payout_needs_two_replicas_and_says_so(self):
+        payout_file = self.get_path("payout.csv")
+        payout_file.write_text("id,recipient,amount\nrent-1,2,1.00\n")
+        options = {"from": 1, "plain_ids": True, "currency": "USD", "count": 1, "total": "1.00",
+                   "results": self.get_path("results.csv")}
+        refusal = self.cluster.run_command("payout", payout_file, replicas="replica-0", expected_exit_code=1, **options)
+        self.assert_error(refusal, "producer_unknown", "2 producers or replicas")
+        output = self.cluster.run_command("payout", payout_file, replicas=",".join(REPLICA_NAMES), **options)
+        self.assertEqual((output["paid_row_count"], output["previously_paid_row_count"]), (1, 0))
+
     def test_load_survives_the_loss_of_a_replica_and_the_leader(self):
         cluster = self.cluster
         for protocol in ["binary", "http"]:

@@ -95,6 +95,11 @@ Result<FinalAccount> Wallet::prove_account(Nonce first_nonce) {
 }
 
 Result<FinalAccount> Wallet::prove_current_account() {
+  if (client_.get_producer_count() == 1) {
+    return make_error("producer_unknown",
+                      "this needs proofs of wallet {} from 2 producers or replicas, but the options name only 1",
+                      account_id_);
+  }
   const auto has_two_answers = [](std::span<const Answer> answers) { return answers.size() >= 2; };
   PROOFLEDGER_RETURN_IF_ERROR(retry_until_timeout("a second proof", [&]() -> Result<bool> {
     const std::vector<Answer> answers = client_.collect_answers(AccountProofQuery{account_id_}, has_two_answers);
