@@ -106,6 +106,15 @@ TEST_F(PayerTest, DefaultReferenceMatchesInEitherCaseOfAUuid) {
   expect_result(make_transfer(std::string(36, 'a'), 5), conflict, 0);
 }
 
+TEST_F(PayerTest, DefaultReferenceOfAMixedCaseUuidMatchesItsLowerCase) {
+  const std::string mixed_case_key = "0B9f6F0e-7c1D-4a52-9A3e-5d6C7b8A9f0D";
+  expect_result(make_transfer(mixed_case_key, 5, derive_key_reference(mixed_case_key)), applied, 0);
+  const PaymentResult repeat = payer.send_payment(make_transfer("0b9f6f0e-7c1d-4a52-9a3e-5d6c7b8a9f0d", 5));
+  EXPECT_EQ(get_paid_amount(), 5);
+  expect_known_failure("the default reference hashes the key in its original case",
+                       [&] { EXPECT_EQ(repeat.status, applied); });
+}
+
 TEST_F(PayerTest, FirstPaymentsOfSeveralThreadsWaitForTheirQueriesTogether) {
   constexpr size_t thread_count = 3;
   const auto request_ids = std::make_shared<std::set<uint64_t>>();

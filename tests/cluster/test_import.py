@@ -6,6 +6,7 @@ import signal
 from api_client import make_transfer, sign_transactions
 from harness import DEFAULT_BALANCE, LEGACY_CLUSTER, run_command, send_http_request, wait_until, write_csv
 from import_case import import_wallet, try_import
+from known_failure import expect_known_failure
 from payout_case import Row, issue_token, kill_command, read_csv, start_payout
 from restore_case import RestoreTestCase
 
@@ -180,6 +181,21 @@ class ImportTest(RestoreTestCase):
         self.assertEqual(self.pay_key(1)["outcome"], "cancelled")
         self.assertEqual(self.pay_key(2)["outcome"], "applied")
         self.assertEqual(self.fetch_debit(), 1)
+
+    def test_cancellation_that_followed_a_lost_import_is_repeated_before_the_resumption(self):
+        run = self.cluster.run_command
+        self.assert_payment_applies(self.cluster)
+        self.back_up_holder("producer-0")
+        run("wallet", "import", wallet=WALLET, keys=self.write_keys([0]))
+        run("wallet", "cancel", wallet=WALLET, idempotency_key="order-1")
+        self.cluster.stop()
+        self.restore_holders()
+        run("cluster", "recover", accept="witnesses_missing")
+        self.send_approved("wallet", "import", wallet=WALLET)
+        output = self.cluster.start_command("wallet", "cancel", wallet=WALLET,
+                                            idempotency_key="order-1").wait_for_result()
+        with expect_known_failure("a cancellation needs the end of the import, which needs the resumption"):
+            self.assertNotEqual(output.get("error", {}).get("code"), "import_required")
 
     def test_import_starts_again_after_a_restore(self):
         keys = self.pay_many_keys()

@@ -88,6 +88,18 @@ class RewrittenIdTest(PayoutTestCase):
             with expect_known_failure("a look-up covers no formatted number, and only the first day of a month"):
                 self.assertEqual(debit, 100)
 
+    def test_manually_edited_id_is_not_paid_again(self):
+        debit = self.pay_both_rows("2027-01,E1042", "2027-01,EMP1042")
+        with expect_known_failure("a look-up covers only the forms of an id that a spreadsheet writes"):
+            self.assertEqual(debit, 100)
+
+    def test_date_that_version_0_3_0_paid_is_not_paid_again_in_iso_format(self):
+        # Version 0.3.0 built this key from the field 01/2027, which is now refused.
+        self.pay_separately(Row("salary-01/2027/1042", 1, 100))
+        debit = self.pay_both_rows("2027-01,1042")
+        with expect_known_failure("a look-up omits the date formats that only version 0.3.0 accepted"):
+            self.assertEqual(debit, 100)
+
     def test_number_in_the_range_of_serial_numbers_is_paid(self):
         self.assertEqual(self.pay_both_rows("2027-01-31,1042", "46417,1042", "46418,1043"), 300)
 

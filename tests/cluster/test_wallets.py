@@ -5,6 +5,7 @@ import stat
 
 from api_client import call_operation, make_transfer, sign_transactions
 from harness import LEGACY_CLUSTER, ClusterTestCase, Command, run_command, wait_until
+from known_failure import expect_known_failure
 from payout_case import pay_cents, read_csv
 
 
@@ -155,6 +156,15 @@ class WalletTest(ClusterTestCase):
         first_nonce = 2**63 + 2**32 + 5
         result = self.run_wallet_command("cancel-nonces", 77, first=first_nonce, last=first_nonce + 999_999)
         self.assertEqual(result["cancelled_nonce_count"], 1_000_000)
+
+    def test_drafted_cancellation_skips_a_used_nonce_in_its_range(self):
+        wallet, draft_file = 78, self.get_path("cancellation.json")
+        self.cluster.transfer(wallet, 79, "1", nonce=3)
+        self.run_wallet_command("cancel-nonces", wallet, first=0, last=9, draft=draft_file)
+        self.cluster.run_command("transaction", "sign", draft_file, wallet=wallet, kind="cancel_nonces")
+        output = self.cluster.start_command("transaction", "submit", draft_file).wait_for_result()
+        with expect_known_failure("a drafted range with a used nonce fails with invalid_fields"):
+            self.assertEqual(output.get("outcome"), "cancelled", output)
 
     def test_cancellation_closes_the_gaps(self):
         for nonce in 3, 9:

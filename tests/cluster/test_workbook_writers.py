@@ -10,6 +10,7 @@ from openpyxl.styles.differential import DifferentialStyle
 from openpyxl.styles.numbers import NumberFormat
 
 from harness import run_command
+from known_failure import expect_known_failure
 from payout_case import PayoutTestCase, Row, read_csv
 
 # LibreOffice 7.4 wrote these, by `soffice --headless --convert-to xlsx`. Both have ROWS, with a title, formulas, dates,
@@ -115,6 +116,22 @@ class WorkbookWriterTest(PayoutTestCase):
                      ("A1", 0.5, "0.0"), ("C5", 1234.8, '"$"#,##0'), ("C5", "=SUM(C3:C4)", '"$"#,##0.00')]:
             self.pay_workbook(self.write_with_cell(*cell))
         self.assert_paid_exactly(ROWS)
+
+    def test_unit_in_a_comment_page_header_drawing_or_other_sheet_is_refused(self):
+        unit = "Amounts in EUR"
+        for location, edit_sheet in [
+            ("comment", lambda _, sheet: sheet.write_comment("C2", unit)),
+            ("page header", lambda _, sheet: sheet.set_header(unit)),
+            ("drawing", lambda _, sheet: sheet.insert_textbox("F1", unit)),
+            ("second sheet", lambda workbook, _: workbook.add_worksheet("Notes").write("A1", unit)),
+        ]:
+            self.sender = next(self.senders)
+            output = self.cluster.start_command(
+                "payout", self.write_with_xlsxwriter(edit_sheet), "--from", self.sender, currency="USD", count=2,
+                total="1234.80", plain_ids=True, sheet="Sheet1",
+                results=self.get_path(f"payout-{self.sender}.results")).wait_for_result()
+            with expect_known_failure(f"a payout in USD ignores the unit EUR in a {location}"):
+                self.assertFalse(output["ok"])
 
     def test_footer_whose_uncomputed_formula_states_a_unit_is_refused(self):
         for formula in '="Amounts in "&"EUR"', '=SUM(C3:C4)&" EUR"', "=Units!A1", '=TEXT(SUM(C3:C4),"0 €")', "=+A1":

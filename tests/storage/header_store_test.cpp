@@ -1,9 +1,11 @@
 #include "storage/header_store.hpp"
 
 #include "storage/disk_faults.hpp"
+#include "storage/header_replacements.hpp"
 #include "storage/missing_certificates.hpp"
 #include "storage/record_log.hpp"
 #include "storage/stored_finality.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -437,6 +439,20 @@ TEST_F(HeaderStoreRepairTest, RestoresEveryMissingFile) {
     disk.remove_file(path);
     expect_repair(disk);
   }
+}
+
+TEST_F(HeaderStoreTest, OldestOfOver1024UnreadableHeadersKeepsItsReplacement) {
+  add_proofs({HeaderReplacements::count_max + 2});
+  disk.create_directories(store_directory);
+  HeaderReplacements replacements(disk, store_directory, chain.get_context().chain_id);
+  std::vector<HeaderReplacement> entries;
+  for (Height height = 1; height < headers.size(); ++height) entries.push_back({headers[height], std::nullopt});
+  replacements.add_replacements(std::span(entries).first(entries.size() - 1), /*pruned_height=*/0);
+  ASSERT_TRUE(replacements.find_replacement(1));
+  replacements.add_replacements(std::span(entries).last(1), /*pruned_height=*/0);
+  const bool has_oldest_header = replacements.find_replacement(1).has_value();
+  expect_known_failure("a repair evicts the replacements beyond count_max, so they are fetched again",
+                       [&] { EXPECT_TRUE(has_oldest_header); });
 }
 
 TEST_F(HeaderStoreTest, DropsAnIntactRecordOfAnotherHeight) {
