@@ -37,5 +37,5 @@ and the light transfers refused in twelve runs rose from 163 to 4,655. It was dr
 
 **Not tried.** One target for all lanes, and a lane that also paces by the queue of its own protocol thread.
 
-**Test.** The four cases are expected failures, which CI runs as `KnownFailures/LongRunningOverloadTest`. Beside the marker, they must keep a goodput of 70%, a light p99 of 5 s, a rise of the view by at most 5, and the other limits unchanged.
+**Test.** The four cases are expected failures, which CI runs as `KnownFailures/LongRunningOverloadTest`. Beside the marker, each has wider values only for the limits that it misses: a goodput of 74%, a light p99 of 5 s, or a rise of the view by 5.
 A change of the timing can move the failures to other seeds. Then run `LongRunningSeeds/*`, and update `known_failure_cases`.

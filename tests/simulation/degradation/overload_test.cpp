@@ -405,10 +405,13 @@ TEST_P(LongRunningOverloadTest, NoSeedCollapses) {
   if (std::ranges::count(known_failure_cases, GetParam()) != 0) {
     expect_known_failure("across continents, an overload of threads or uplinks can exceed the limits of a collapse",
                          [&] { EXPECT_TRUE(figures.is_within(limits)); });
-    // Wider values of the three missed limits apply beside the expected failure.
-    limits.goodput_percent_min = 70;
-    limits.light_p99_ms_max = 5000;
-    limits.view_change_count_max = 5;
+    // Beside the expected failure, a case has wider values only for the limits that it misses.
+    if (saturate_resource == &OverloadScenario::saturate_uplinks && seed_offset == 2) {
+      limits.view_change_count_max = 5;
+    } else {
+      limits.light_p99_ms_max = 5000;
+    }
+    if (seed_offset == 0) limits.goodput_percent_min = 74;
   }
   EXPECT_TRUE(figures.is_within(limits));
 }
