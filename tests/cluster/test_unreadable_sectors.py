@@ -5,6 +5,7 @@ from pathlib import Path
 from unittest import mock
 
 from harness import ClusterTestCase, wait_until
+from known_failure import expect_known_failure
 from test_backup_disk_faults import PAGE_SIZE, inject_unreadable_page
 
 HOLDER = "producer-2"
@@ -50,6 +51,30 @@ class UnreadableSectorTest(ClusterTestCase):
             with mock.patch.dict(os.environ, PROOFLEDGER_SECOND_BAD_PAGE_FILE=str(path.with_suffix(".certificates"))):
                 self.assert_node_starts(name, path, 0)
         self.assert_audit_passes(self.cluster)
+
+    def test_backup_has_the_headers_of_an_unreadable_page(self) -> None:
+        def has_partly_filled_page() -> bool:
+            self.assert_payment_applies(self.cluster)
+            self.cluster.kill_node(HOLDER)
+            if 0 < path.stat().st_size % PAGE_SIZE <= PAGE_SIZE // 2:
+                return True
+            self.cluster.restart_node(HOLDER)
+            return False
+
+        wait_until(f"{HOLDER} has a final header", lambda: self.cluster.fetch_node_status(HOLDER)["finalized_height"])
+        path = max(self.get_data_directory(HOLDER).rglob("*.headers"))
+        wait_until("the header file has two pages",
+                   lambda: self.assert_payment_applies(self.cluster) and path.stat().st_size > PAGE_SIZE)
+        wait_until("the next headers belong in the last page", has_partly_filled_page)
+        offset = path.stat().st_size // PAGE_SIZE * PAGE_SIZE
+        self.assert_node_starts(HOLDER, path, offset)
+        wait_until("the newest header is in a later page",
+                   lambda: self.assert_payment_applies(self.cluster) and path.stat().st_size > offset + 2 * PAGE_SIZE)
+        # The page is readable for this process.
+        report = self.cluster.start_command("backup", node=HOLDER, output=self.get_path("backup")).wait_for_result()
+        missing_header_count = report["missing_headers"]
+        with expect_known_failure("a backup omits the headers that are only in headers/replacements"):
+            self.assertEqual(missing_header_count, 0)
 
     def test_offsets_and_handovers(self) -> None:
         self.cluster.run_command("cluster", "add", "validator")
