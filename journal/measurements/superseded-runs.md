@@ -351,3 +351,28 @@ bench/connection_benchmark.py --cpus 8 --wallets 20000 --rate 500 --seconds 2 --
 | The node's CPU for each transfer, with those events and the handshakes | 227 to 232 µs, of which 43 on the protocol thread |
 | The node's growth in memory, with that of the ledger | 450 to 454 MiB |
 | All reconnect together, with resumed sessions | 3.5 s |
+
+## Producer count
+
+![Throughput against producer count](../../docs/images/scaling.png)
+
+The line shows single overloaded runs near commit `9ff08dd`, whose admission window held the rate below the capacity. Every producer executes every
+transfer, so more of them divide only signatures, witnesses and clients. [data/scaling.csv](../../docs/data/scaling.csv) has the loads and audits, and
+`bench/plot_scaling.py docs/data/scaling.csv --output docs/images/scaling.png` draws the plot.
+
+## Replica count
+
+![Verified balances a second against replica count](../../docs/images/replicas.png)
+
+With one core each, four replicas served 3.1 times the balances of one in [earlier runs](#replicas) with `--replicas N --cpus 1`; the goal is 3.6.
+`bench/plot_replicas.py docs/data/replicas.csv --output docs/images/replicas.png` draws the plot from [data/replicas.csv](../../docs/data/replicas.csv).
+
+## Validator count
+
+[Consensus](../../docs/internals/consensus.md#costs) has the simulated costs at 4,000 validators, and [data/fan-out.csv](../../docs/data/fan-out.csv) has the
+runs of the plot, with their options. They precede the aggregators: `hybrid` and `direct` are paths that those replaced. A 256 KiB proof takes a relay's uplink 2 s, so it is [paced](../../docs/internals/consensus.md#large-proofs).
+
+![Producer traffic and latency against validator count](../../docs/images/fan-out.png)
+
+`bench/plot_fan_out.py docs/data/fan-out.csv --output docs/images/fan-out.png` draws the plot. With 16,000 validators a
+producer exceeds its budget: 41 Mbit/s and 132 connections, measured without provisional votes.

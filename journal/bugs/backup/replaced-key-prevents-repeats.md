@@ -32,3 +32,5 @@ If the cancellation needed the approval, governance and the recovery wallet coul
 A [review](../../reviews/limits-of-restores.md#a-replaced-key-cancels-the-repeat-of-a-key-recovery) accepts that, as long as a key recovery does not trust governance.
 
 **Test.** `ReplacedKeyDoesNotCancelTheRepeatOfAKeyRecovery` is expected to fail.
+
+An earlier tester's script repeats a lost `enable-ids` during the suspension. Its copy now adds governance's approval to that step, and still finds one payment.
