@@ -42,6 +42,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [shown-values](decisions/clients/shown-values.md): A file is paid only as it is shown
 - [stale-reads](decisions/clients/stale-reads.md): Stale reads
 - [token-distribution](decisions/clients/token-distribution.md): Distributing tokens, and the wallets of a registrar
+- [used-keys-prove-own-entries](decisions/clients/used-keys-prove-own-entries.md): An account's used nonces and ids prove its own entries
 
 ## decisions/consensus
 
@@ -210,6 +211,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 ## measurements
 
 - [baseline](measurements/baseline.md): Commit `fee5176`, against which later versions are measured
+- [cost-of-0.4](measurements/cost-of-0.4.md): What the fixes of 0.4 cost
 - [cost-of-correctness-fixes](measurements/cost-of-correctness-fixes.md): Version 0.2.1 against 0.2.0 on one machine
 - [earlier-measurements](measurements/earlier-measurements.md): Figures that the manual no longer has
 - [exactly-once-acceptance](measurements/exactly-once-acceptance.md): Paying each key once through kills, an erased disk and a restore
@@ -218,6 +220,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [four-sites](measurements/four-sites.md): The reference deployment with aggregators and admission credits
 - [full-size-runs](measurements/full-size-runs.md): The overlapped protocol at full size, and its misses
 - [limits-on-many-hosts](measurements/limits-on-many-hosts.md): The three failures, overload and a soak on many hosts
+- [memory-with-random-keys](measurements/memory-with-random-keys.md): What grows in a producer's memory with random keys
 - [one-machine-ceiling](measurements/one-machine-ceiling.md): The ceiling of one machine
 - [one-machine](measurements/one-machine.md): Throughput on 32 cores, and other ledgers
 - [payday](measurements/payday.md): Payday for 50,000 apps
@@ -234,13 +237,18 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [apps-and-repaired-tests](reviews/apps-and-repaired-tests.md): Check of replicas, subscriptions and tokens, and review of the repaired tests
 - [certified-backups-and-late-changes](reviews/certified-backups-and-late-changes.md): Review of the loss that certified backups leave, and of nine late changes
 - [changed-tests-review](reviews/changed-tests-review.md): A review of the tests that changed after version 0.2.0
+- [cited-tests-without-mutations](reviews/cited-tests-without-mutations.md): Cited tests that no mutation named
 - [clients-of-two-releases](reviews/clients-of-two-releases.md): The clients of 0.3.0 and 0.4.0, under faults
 - [core-under-link-and-process-faults](reviews/core-under-link-and-process-faults.md): The core under link, process and clock faults
+- [core-under-power-losses-and-membership-changes](reviews/core-under-power-losses-and-membership-changes.md): The core under power losses, membership changes and restores
 - [curve-and-test-review](reviews/curve-and-test-review.md): A review of the curve code and of replaced tests
 - [custody-generations-and-lock-claims](reviews/custody-generations-and-lock-claims.md): Review of custody generations and lock claims
 - [design-review](reviews/design-review.md): A review of layering and repeated logic
 - [document-contradictions](reviews/document-contradictions.md): Contradictions between the documents, and limits of the promises
+- [download-coverage-and-header-pages](reviews/download-coverage-and-header-pages.md): Downloads that account for every object, and unreadable header pages
+- [drafts-quotas-and-the-explorer](reviews/drafts-quotas-and-the-explorer.md): Drafts, quotas, tokens and the explorer, under faults
 - [final-changed-tests-review](reviews/final-changed-tests-review.md): A review of the tests that changed after `b314fc2`
+- [final-check-of-0.4](reviews/final-check-of-0.4.md): The final check of version 0.4
 - [final-recorded-histories](reviews/final-recorded-histories.md): Recorded histories after the last protocol change
 - [finality-bounds](reviews/finality-bounds.md): Rules version 4: new wallets, key recovery and reservations
 - [fixes-of-testers](reviews/fixes-of-testers.md): A test of the testers' own fixes
@@ -248,17 +256,24 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [idempotency-keys-review](reviews/idempotency-keys-review.md): Review of the tests and limits that changed with idempotency keys
 - [import-and-draft-limits](reviews/import-and-draft-limits.md): Review of the limits on imports and old drafts
 - [independent-check-of-0.3](reviews/independent-check-of-0.3.md): Independent check of version 0.3
+- [independent-check-of-0.4](reviews/independent-check-of-0.4.md): Recorded histories of version 0.4
 - [independent-check](reviews/independent-check.md): The promises and the upgrade, checked against recorded histories
 - [kept-payments-and-replica-import](reviews/kept-payments-and-replica-import.md): Review of the rule for kept payments, and of the tests that changed with it
+- [keyed-commands-and-page-reads](reviews/keyed-commands-and-page-reads.md): Test of the reports of keyed commands, and of page reads in jobs
 - [last-fixes-of-testers](reviews/last-fixes-of-testers.md): The testers' own fixes
+- [last-fixes-of-the-round](reviews/last-fixes-of-the-round.md): The last fixes of restores, downloads, streams, drafts and payouts
+- [last-test-changes-and-impossibility-arguments](reviews/last-test-changes-and-impossibility-arguments.md): The last changes of tests in 0.4.0, and five arguments that no fix exists
+- [limits-of-restores](reviews/limits-of-restores.md): Review of the arguments that some limits of restores have no fix
 - [limits-tokens-and-reports](reviews/limits-tokens-and-reports.md): Check of the fixes for limits, sealed registries and members' reports
 - [linked-certificates-and-two-senders](reviews/linked-certificates-and-two-senders.md): Test of linked certificates, the rule of two senders and the replica import
 - [mutations-seeds-and-parsers](reviews/mutations-seeds-and-parsers.md): Mutations, long simulations, changed tests and parsers before version 0.3
 - [object-damage-and-new-fuzz-targets](reviews/object-damage-and-new-fuzz-targets.md): Further seeds of the damaged store, file variants, and seven fuzz targets
 - [object-store-fixes](reviews/object-store-fixes.md): Review of the fixes to backups and object stores
+- [open-limits-of-files-and-clients](reviews/open-limits-of-files-and-clients.md): Review of the arguments for the open bugs of files, imports and clients
 - [operator-tools-across-releases](reviews/operator-tools-across-releases.md): The operator's tools across the switch of releases
 - [payout-file-checks](reviews/payout-file-checks.md): A test of the later checks of payout files
 - [payout-files-and-clients](reviews/payout-files-and-clients.md): A test of the fixes to payout files and clients
+- [payout-refusals](reviews/payout-refusals.md): Test of how often a right payout file is refused
 - [payout-text-and-download-fixes](reviews/payout-text-and-download-fixes.md): A test of the fixes for titles, totals, lost blocks and lost heads
 - [replaced-tests-of-0.4](reviews/replaced-tests-of-0.4.md): Tests that were replaced between 0.3.0 and 0.4
 - [replica-skip-expiries-and-python-exit](reviews/replica-skip-expiries-and-python-exit.md): The fixes of the replica's skip, the pacing of expiries and the Python exit
@@ -269,20 +284,25 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
 - [stored-blocks-kept-wallets-and-activations](reviews/stored-blocks-kept-wallets-and-activations.md): Stored blocks in backups, kept wallets, and activations from one peer
+- [suspensions-future-floors-and-header-tests](reviews/suspensions-future-floors-and-header-tests.md): Suspensions, future view floors, and the tests of lost headers and finality
 - [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
 - [tests-loosened-before-0.3](reviews/tests-loosened-before-0.3.md): Eight changes that loosened tests before version 0.3
 - [threads-replay-and-id-pages](reviews/threads-replay-and-id-pages.md): Threads, grouped replay and pages of ids
 - [unreadable-headers-and-full-disks](reviews/unreadable-headers-and-full-disks.md): Test of the fixes for unreadable headers, full disks and slow leaders
+- [upgrades-from-every-release](reviews/upgrades-from-every-release.md): Upgrades from every release
+- [used-keys-and-old-receipts](reviews/used-keys-and-old-receipts.md): Test of the checks of used keys, old receipts and due times
 
 ## bugs/api
 
 - [accounts-query-delays-payments](bugs/api/accounts-query-delays-payments.md): Account queries delayed all payments
 - [atomic-batch-refused](bugs/api/atomic-batch-refused.md): A batch within the documented limits got 413
 - [batch-loses-row-results](bugs/api/batch-loses-row-results.md): An executed batch could get no row results
+- [client-takes-lost-handover](bugs/api/client-takes-lost-handover.md): One holder with a lost hand-over stopped the C++ client
 - [dropped-change-blocks-reads](bugs/api/dropped-change-blocks-reads.md): A membership change on a dropped fork blocked all reads
 - [dual-stack-listener](bugs/api/dual-stack-listener.md): A dual-stack listener refused a local proxy
 - [empty-poll-charged-as-page](bugs/api/empty-poll-charged-as-page.md): An idle stream took its token's whole query quota
 - [empty-stream-page](bugs/api/empty-stream-page.md): The stream returned an empty page before its end
+- [erased-holders-hide-an-epoch-from-stale-reads](bugs/api/erased-holders-hide-an-epoch-from-stale-reads.md): Two erased holders hid the only survivor from stale reads
 - [expired-attempt-hides-paid-key](bugs/api/expired-attempt-hides-paid-key.md): An expired later attempt hid the receipt of a paid key
 - [flood-evicts-authenticated-clients](bugs/api/flood-evicts-authenticated-clients.md): Connections without a token evicted clients that had one
 - [frozen-recipient-is-visible](bugs/api/frozen-recipient-is-visible.md): A payer can learn that a recipient is frozen
@@ -291,10 +311,12 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [http-idle-time-shortens-timeout](bugs/api/http-idle-time-shortens-timeout.md): Idle time counted toward the next HTTP request's timeout
 - [long-poll-exhausts-quota](bugs/api/long-poll-exhausts-quota.md): One long poll blocked all reads of its token
 - [long-poll-outlives-token](bugs/api/long-poll-outlives-token.md): A long poll outlived its revoked token
+- [look-up-of-a-void-change](bugs/api/look-up-of-a-void-change.md): A look-up asked to resubmit a void governance change
 - [lost-header-answered-500](bugs/api/lost-header-answered-500.md): `getBlock` answered 500 for a lost header
 - [opening-currency-blocks-stream](bugs/api/opening-currency-blocks-stream.md): One opening with a currency that is not ASCII stopped the outcome stream
 - [oversized-answer-blocks-session](bugs/api/oversized-answer-blocks-session.md): An answer above the message limit blocked its client's later reads
 - [paid-transfer-refused-as-expired](bugs/api/paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
+- [payout-waits-for-a-second-replica](bugs/api/payout-waits-for-a-second-replica.md): A payout through one replica waited for a second one
 - [permanent-refusal-of-salting](bugs/api/permanent-refusal-of-salting.md): A permanently refused `salt_accounts` executed later
 - [quota-refuses-own-request](bugs/api/quota-refuses-own-request.md): A request exhausted its own query quota
 - [refusal-revealed-balance](bugs/api/refusal-revealed-balance.md): An overload refusal depended on another account's balance
@@ -333,6 +355,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [backup-of-emptied-directory](bugs/backup/backup-of-emptied-directory.md): A backup succeeded although its source was emptied meanwhile
 - [backup-of-fresh-copy-drops-blocks](bugs/backup/backup-of-fresh-copy-drops-blocks.md): The backup of a fresh copy of a disk dropped attested blocks
 - [backup-of-unreadable-pruned-height](bugs/backup/backup-of-unreadable-pruned-height.md): An unreadable `pruned-height` failed a whole backup
+- [backup-omits-header-replacements](bugs/backup/backup-omits-header-replacements.md): A backup omits the headers that are only in `replacements`
 - [backup-unrepaired-damage](bugs/backup/backup-unrepaired-damage.md): Damage failed a backup, or kept it incomplete for good
 - [block-in-sync-ends-backup](bugs/backup/block-in-sync-ends-backup.md): The backup of a running holder ended with an uncertified block
 - [capture-of-a-released-reservation](bugs/backup/capture-of-a-released-reservation.md): After a restore, a resolver captured a reservation whose void or expiry was lost
@@ -341,15 +364,18 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [complete-backup-without-certificates](bugs/backup/complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete
 - [complete-backup-without-history](bugs/backup/complete-backup-without-history.md): A backup without any block was complete
 - [destroyed-keys-prevent-recovery](bugs/backup/destroyed-keys-prevent-recovery.md): Destroying retired keys made earlier backups unrestorable
+- [download-locked-a-block-that-it-lacked](bugs/backup/download-locked-a-block-that-it-lacked.md): A download that ended in the blocks of 0.1.0 could not be recovered
 - [download-took-a-lagging-head](bugs/backup/download-took-a-lagging-head.md): A download took the head of a lagging store for the end of the chain
 - [hidden-head-shortened-download](bugs/backup/hidden-head-shortened-download.md): A lost head made `download` report a shorter chain as complete
 - [interrupted-first-head-failed-download](bugs/backup/interrupted-first-head-failed-download.md): An interrupted shipment of a generation's start made `download` fail
 - [linked-backup-truncated](bugs/backup/linked-backup-truncated.md): `backup --previous` truncated the earlier backup
+- [live-download-refused-a-new-run](bugs/backup/live-download-refused-a-new-run.md): A live download refused the first run of a restarted shipper
 - [lost-block-stopped-shipping](bugs/backup/lost-block-stopped-shipping.md): A lost block stopped all shipping
 - [lost-capture-expires](bugs/backup/lost-capture-expires.md): A lost capture could not be repeated after a long restore
 - [lost-capture-needs-a-lost-unfreeze](bugs/backup/lost-capture-needs-a-lost-unfreeze.md): A lost capture that needed a lost unfreeze could not be repeated
 - [lost-freezes-were-void](bugs/backup/lost-freezes-were-void.md): Frozen wallets and revoked keys paid after a restore
 - [lost-governance-changes-replay](bugs/backup/lost-governance-changes-replay.md): A revoked issuer issued money after a restore
+- [lost-head-with-its-headers](bugs/backup/lost-head-with-its-headers.md): A store that lost its head and more gave a shorter chain as complete
 - [lost-rotation-locks-wallet](bugs/backup/lost-rotation-locks-wallet.md): A restore that lost a key rotation locked the wallet for ever
 - [repaired-handover-reported-corrupt](bugs/backup/repaired-handover-reported-corrupt.md): A repaired hand-over made every later backup incomplete
 - [replaced-key-prevents-repeats](bugs/backup/replaced-key-prevents-repeats.md): A replaced key prevents the repeat of an import or of a key recovery
@@ -372,7 +398,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [bulk-status-rests-on-one-claim](bugs/commands/bulk-status-rests-on-one-claim.md): One producer could hide a receipt from `fetch_statuses`
 - [client-with-many-wallets](bugs/commands/client-with-many-wallets.md): One client's overload refused another's single transfers
 - [command-repeats-brokered-deal](bugs/commands/command-repeats-brokered-deal.md): `transfer --legs` repeated a deal that a broker had applied
+- [cosigner-cancellation-as-senders-outcome](bugs/commands/cosigner-cancellation-as-senders-outcome.md): A deal reported a cosigner's cancellation as the outcome of the sender's key
 - [cosigner-cannot-check-first-nonce](bugs/commands/cosigner-cannot-check-first-nonce.md): The advice for a cosigner's second signature needed the sender's token
+- [cosigner-key-removed-approvals](bugs/commands/cosigner-key-removed-approvals.md): A cosigner's own key removed the approvals of a draft
 - [cosigner-statement-omits-failures](bugs/commands/cosigner-statement-omits-failures.md): A cosigner's statement omitted two failures
 - [deal-below-lost-block](bugs/commands/deal-below-lost-block.md): The search for a deal omitted the blocks below a lost one
 - [deal-between-lost-blocks](bugs/commands/deal-between-lost-blocks.md): The search for a deal omitted the blocks between two lost ones
@@ -386,6 +414,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [draft-expires-early](bugs/commands/draft-expires-early.md): A draft expires before `--valid-for` (partly open)
 - [draft-repeats-deal-after-failure](bugs/commands/draft-repeats-deal-after-failure.md): A deal executes twice after a failed draft
 - [draft-repeats-direct-redemption](bugs/commands/draft-repeats-direct-redemption.md): A draft repeats the same issuer's direct redemption
+- [drafted-cancellation-exit-code](bugs/commands/drafted-cancellation-exit-code.md): A drafted cancellation succeeded if the key had paid, and failed if it was cancelled
 - [drafts-share-a-nonce](bugs/commands/drafts-share-a-nonce.md): Two drafts with one nonce both reported `applied`
 - [empty-option-value-pays](bugs/commands/empty-option-value-pays.md): An empty option value paid
 - [empty-output-not-synced](bugs/commands/empty-output-not-synced.md): An output to an existing empty file was not synced
@@ -407,9 +436,11 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [options-without-effect](bugs/commands/options-without-effect.md): Several options were accepted and then ignored
 - [own-transaction-by-signature](bugs/commands/own-transaction-by-signature.md): The C++ client took another call's transaction for its own
 - [payer-skips-cosigner-keys](bugs/commands/payer-skips-cosigner-keys.md): `Payer` did not check a cosigner's key against its import
+- [pruned-correction-reported-as-rejected](bugs/commands/pruned-correction-reported-as-rejected.md): The repeat of a paid correction was `rejected` while no archive answered
 - [python-exit-crash](bugs/commands/python-exit-crash.md): A Python program crashed at its exit after an interrupted call
 - [python-fork-and-interrupt](bugs/commands/python-fork-and-interrupt.md): A forked Python worker hung, and Ctrl-C waited for the timeout
 - [python-stream-skips-page](bugs/commands/python-stream-skips-page.md): A Python stream skipped a page if a signal handler raised
+- [reconciliation-example-verdicts](bugs/commands/reconciliation-example-verdicts.md): `examples/reconcile.py` refused a right statement, and accepted wrong balances
 - [redemption-by-two-issuers](bugs/commands/redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)
 - [redemption-draft-needs-history](bugs/commands/redemption-draft-needs-history.md): A lost block stopped drafts of redemptions (partly open)
 - [redemption-with-scoped-issuer](bugs/commands/redemption-with-scoped-issuer.md): An issuer with a scoped token repeated a redemption
@@ -418,6 +449,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [rejected-after-a-retryable-refusal](bugs/commands/rejected-after-a-retryable-refusal.md): `transfer` still reported `rejected` for an applied payment
 - [rejected-after-token-ended](bugs/commands/rejected-after-token-ended.md): `transfer` reported `rejected` for an applied payment
 - [repeat-after-key-rotation](bugs/commands/repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
+- [repeated-revocation-sent-nothing](bugs/commands/repeated-revocation-sent-nothing.md): The repeat of an interrupted `token revoke` left the token valid
 - [retry-after-upgrade-refused](bugs/commands/retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
 - [retry-shared-by-equal-transfers](bugs/commands/retry-shared-by-equal-transfers.md): The retries of two equal transfers reported one payment twice
 - [retry-with-printed-nonce](bugs/commands/retry-with-printed-nonce.md): A retry with the printed nonce paid twice
@@ -429,6 +461,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [secret-key-as-other-input](bugs/commands/secret-key-as-other-input.md): A secret key was printed, or taken as a public key
 - [stale-read-from-the-only-holder](bugs/commands/stale-read-from-the-only-holder.md): The documented stale statement from a single holder was refused
 - [stale-read-reports-lost-block](bugs/commands/stale-read-reports-lost-block.md): `--allow-stale` took lagging nodes for a lost block
+- [stream-ended-without-an-archive](bugs/commands/stream-ended-without-an-archive.md): Streams and webhooks ended while no archive answered
 - [stream-livelock-under-quota](bugs/commands/stream-livelock-under-quota.md): A wallet webhook with a small query quota never delivered a backlog
 - [stream-on-slow-link](bugs/commands/stream-on-slow-link.md): On a slow link, a stream with a backlog never delivered
 - [suspension-counted-as-an-authority](bugs/commands/suspension-counted-as-an-authority.md): Clients took the suspension of payments for a compliance authority
@@ -460,6 +493,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [honest-leader-reported-faulty](bugs/consensus/honest-leader-reported-faulty.md): `diagnose` called an honest leader's key stolen
 - [job-flood-prolongs-stalling-leader](bugs/consensus/job-flood-prolongs-stalling-leader.md): A flood of jobs kept a leader that omits leases for over a minute
 - [kept-blocks-without-their-start](bugs/consensus/kept-blocks-without-their-start.md): A second restore between the kept blocks and their start retired no wallet
+- [kept-start-with-a-higher-number](bugs/consensus/kept-start-with-a-higher-number.md): A kept start with a higher number silently replaced the new generation
 - [late-handover-shortens-survey](bugs/consensus/late-handover-shortens-survey.md): A late hand-over left the survey of its epoch no time
 - [late-recovery-restarts-all-holders](bugs/consensus/late-recovery-restarts-all-holders.md): A late or repeated recovery restarts every holder
 - [late-recovery-voids-receipts](bugs/consensus/late-recovery-voids-receipts.md): A late recovery, or a rehearsal's, started a generation on a healthy chain
@@ -478,6 +512,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [paused-provers-replace-leader](bugs/consensus/paused-provers-replace-leader.md): On a starved machine, paused provers can replace an honest leader
 - [prover-owner-without-custody-quorum](bugs/consensus/prover-owner-without-custody-quorum.md): The chain halts if no producer reaches both a prover and a custody quorum
 - [prover-partition](bugs/consensus/prover-partition.md): A prover that only one follower reached got no work
+- [prover-with-few-links-misses-handover](bugs/consensus/prover-with-few-links-misses-handover.md): A prover that reaches at most f holders never enters the next epoch
 - [receipt-without-three-copies](bugs/consensus/receipt-without-three-copies.md): A receipt for a block with one or two copies
 - [recovered-lock-without-proof](bugs/consensus/recovered-lock-without-proof.md): A recovery gave validators a lock without its proof
 - [recovery-apply-fails-after-handover](bugs/consensus/recovery-apply-fails-after-handover.md): `recovery apply` failed although it had resumed the chain
@@ -551,6 +586,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [expiries-bypass-backpressure](bugs/load/expiries-bypass-backpressure.md): Simultaneous expiries delayed all other payments
 - [failover-misses-targets](bugs/load/failover-misses-targets.md): Two faulty leaders, or a withholding domain, miss the failover targets
 - [full-lane-refused-light-senders](bugs/load/full-lane-refused-light-senders.md): A nearly full lane refused the light senders of a busy client
+- [global-overload-exceeds-collapse-limits](bugs/load/global-overload-exceeds-collapse-limits.md): Across continents, an overload of threads or uplinks exceeds the limits of a collapse
 - [lagging-followers-blame-the-leader](bugs/load/lagging-followers-blame-the-leader.md): Followers blamed the leader for their own lag
 - [leader-blamed-for-common-lag](bugs/load/leader-blamed-for-common-lag.md): Followers replaced a leader for long commits, or for their own lag
 - [member-exceeds-budgets](bugs/load/member-exceeds-budgets.md): One producer exceeds the limits on forks and nonces
@@ -668,6 +704,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 
 - [amendment-ignored-later-batches-of-predecessor](bugs/payouts/amendment-ignored-later-batches-of-predecessor.md): An amendment paid an invoice that its predecessor had paid since
 - [balance-files-misread](bugs/payouts/balance-files-misread.md): Balance and genesis account files were misread
+- [begun-payout-with-grouped-ids-refused](bugs/payouts/begun-payout-with-grouped-ids-refused.md): A payout with `1,042` in its ids could not continue before its first final row
 - [bench-replaced-results](bugs/payouts/bench-replaced-results.md): The outputs of `bench` replaced a payout's results
 - [camt-ids-and-self-payments](bugs/payouts/camt-ids-and-self-payments.md): camt.053 repeated a statement id, and omitted payments to oneself
 - [cell-format-showed-another-value](bugs/payouts/cell-format-showed-another-value.md): A cell's format showed another text, scale or currency than was paid
@@ -678,20 +715,26 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [further-date-and-unit-forms](bugs/payouts/further-date-and-unit-forms.md): Two more forms of dates, and two of units, passed
 - [genesis-short-row](bugs/payouts/genesis-short-row.md): A short row of genesis balances took another column's number
 - [genesis-split-balance-with-unit](bugs/payouts/genesis-split-balance-with-unit.md): A genesis balance of `2,500 USD` was read as 2
+- [grand-total-with-ordinary-id-paid](bugs/payouts/grand-total-with-ordinary-id-paid.md): A grand total passed if its id had a digit or its recipient was an address
+- [grouped-id-paid-again](bugs/payouts/grouped-id-paid-again.md): A row first paid with `1,042` in its id was paid again as `1042`
 - [illegible-cells-paid](bugs/payouts/illegible-cells-paid.md): Cells that no reviewer could read were paid
 - [localized-month-changed-id](bugs/payouts/localized-month-changed-id.md): A month that a spreadsheet rewrote in another language changed the id
 - [lost-non-payment-paid](bugs/payouts/lost-non-payment-paid.md): After a restore, a repeated payout paid rows that its results listed as cancelled or failed
 - [merged-and-hidden-cells](bugs/payouts/merged-and-hidden-cells.md): Merged cells counted only for their first row, and hidden rows were paid
 - [message-id-refused-as-date](bugs/payouts/message-id-refused-as-date.md): A pain.001 whose id resembled a date could not be paid
+- [misread-under-own-control-values](bugs/payouts/misread-under-own-control-values.md): Control values from a misread file confirmed totals and split amounts
 - [more-spellings-of-units-and-senders](bugs/payouts/more-spellings-of-units-and-senders.md): Split amounts, units and senders in further spellings were paid
 - [new-message-reported-paid](bugs/payouts/new-message-reported-paid.md): A new pain.001 that reused its ids and results file got ACSC without a payment
 - [note-between-line-breaks-refused](bugs/payouts/note-between-line-breaks-refused.md): A quoted note between two line breaks was refused
+- [number-after-currency-ignored](bugs/payouts/number-after-currency-ignored.md): The title `Amounts in USD 10` passed
 - [numbered-copy-changed-cells](bugs/payouts/numbered-copy-changed-cells.md): `add-ids` turned text into formulas, and refused cells into payable text
 - [numbered-copy-had-rounded-amount](bugs/payouts/numbered-copy-had-rounded-amount.md): `add-ids` copied an amount that the spreadsheet had rounded
+- [numbered-copy-lost-its-precision](bugs/payouts/numbered-copy-lost-its-precision.md): The copy of `add-ids` hid a rounded amount in a currency with over three decimals
 - [numbered-ids-refused-as-dates](bugs/payouts/numbered-ids-refused-as-dates.md): `add-ids` wrote ids that a payout refused
 - [numeric-currency-after-a-neutral-word](bugs/payouts/numeric-currency-after-a-neutral-word.md): A numeric currency code passed after a neutral word or a line break
 - [numeric-footer-formula-refused](bugs/payouts/numeric-footer-formula-refused.md): A library's workbook with the total `=C3+C4` was refused
 - [numeric-unit-ignored](bugs/payouts/numeric-unit-ignored.md): A numeric currency code or scale was ignored
+- [ordinary-files-refused-as-misread](bugs/payouts/ordinary-files-refused-as-misread.md): New checks refused ordinary payout files
 - [ordinary-files-refused](bugs/payouts/ordinary-files-refused.md): Ordinary spreadsheet files were refused
 - [other-output-replaced-results](bugs/payouts/other-output-replaced-results.md): Another command replaced the results of a payout
 - [paused-run-replaced-results](bugs/payouts/paused-run-replaced-results.md): A paused run replaced later results, and its pain.002 rejected a paid transfer
@@ -800,6 +843,8 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [payout-upgraded-name-pays-again](bugs/payouts/payout-upgraded-name-pays-again.md): A name that version 0.1.0 recorded paid again in another case
 - [payout-verification-under-quota](bugs/payouts/payout-verification-under-quota.md): A payout under two quotas ends long after its last row
 - [qualified-currency-paid](bugs/payouts/qualified-currency-paid.md): "NZ dollar" was paid as US dollars, and "Wei Dong" was refused
+- [reformatted-id-paid-again](bugs/payouts/reformatted-id-paid-again.md): A row whose date or number was reformatted was paid again
+- [refusals-advised-changing-paid-ids](bugs/payouts/refusals-advised-changing-paid-ids.md): Refusals advised changing paid ids, or an impossible move
 - [revision-markers-of-several-tokens](bugs/payouts/revision-markers-of-several-tokens.md): A corrected file with `rev 2` in its references was paid again
 - [rows-identified-by-line](bugs/payouts/rows-identified-by-line.md): One edited transfer of a pain.001 on one line made all count as edited
 - [serial-date-paid-again](bugs/payouts/serial-date-paid-again.md): A row whose date became a serial number was paid again
@@ -827,6 +872,9 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [account-read-needed-an-old-header](bugs/sdk/account-read-needed-an-old-header.md): The SDK could not read an account with an old recovery request
 - [balance-after-restore-is-older](bugs/sdk/balance-after-restore-is-older.md): After a lossy restore, `prove_balance()` returned an older balance
 - [clients-take-current-blocks-for-lost](bugs/sdk/clients-take-current-blocks-for-lost.md): Clients took current blocks for lost ones
+- [old-lost-receipt-replayed](bugs/sdk/old-lost-receipt-replayed.md): A producer could replay a receipt that an undeclared rollback had lost
+- [old-nonce-senders-proved-serially](bugs/sdk/old-nonce-senders-proved-serially.md): The SDK proved the senders of old nonces one after another
+- [only-url-omits-cancelling-entries](bugs/sdk/only-url-omits-cancelling-entries.md): A client's only producer could omit entries that cancel out
 - [pruned-header-hid-a-restore](bugs/sdk/pruned-header-hid-a-restore.md): A producer that had pruned the client's header was used without a check
 - [recovery-due-time-lacked-pauses](bugs/sdk/recovery-due-time-lacked-pauses.md): The SDK's due time of a key recovery preceded its request
 - [sdk-account-stream-blocked](bugs/sdk/sdk-account-stream-blocked.md): An exchange ended an account's verified stream
@@ -988,6 +1036,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [index-warning-not-json](bugs/storage/index-warning-not-json.md): Warnings of the storage were not JSON records
 - [invalid-registry-ends-producer](bugs/storage/invalid-registry-ends-producer.md): An invalid token registry later ended a running producer
 - [job-outlives-failed-start](bugs/storage/job-outlives-failed-start.md): A failed start crashed a producer that had pruned
+- [large-id-download-discarded](bugs/storage/large-id-download-discarded.md): An erased producer discarded downloads of many ids
 - [lost-block-drops-later-receipts](bugs/storage/lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
 - [lost-certificates-stall-restoration](bugs/storage/lost-certificates-stall-restoration.md): A lost certificate segment stalls the restoration of history
 - [lost-derived-files](bugs/storage/lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
@@ -1001,6 +1050,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [offloaded-height-removed-too-early](bugs/storage/offloaded-height-removed-too-early.md): One start without `object_stores_file` left the offloaded blocks unavailable
 - [old-producer-on-upgraded-data](bugs/storage/old-producer-on-upgraded-data.md): A producer of 0.1.0 opened an upgraded directory
 - [power-loss-tore-old-header](bugs/storage/power-loss-tore-old-header.md): A power loss destroyed an old, durable header
+- [protocol-thread-read-id-pages](bugs/storage/protocol-thread-read-id-pages.md): The protocol thread read pages of ids
 - [pruned-index-never-skips](bugs/storage/pruned-index-never-skips.md): Pruning producers stayed unready after the archives lost blocks
 - [pruned-producer-without-snapshot](bugs/storage/pruned-producer-without-snapshot.md): A pruning producer with a corrupt snapshot stayed out of service
 - [pruning-onto-index-gap](bugs/storage/pruning-onto-index-gap.md): Producers pruned receipts that no archive could serve
@@ -1033,6 +1083,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [stale-offloaded-height](bugs/storage/stale-offloaded-height.md): A stale `offloaded-height` made a backup without 1,024 blocks `complete`
 - [start-id-copy-ignored](bugs/storage/start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
 - [start-truncates-handovers](bugs/storage/start-truncates-handovers.md): A start truncates `handovers` at a corrupt record
+- [state-files-trusted-after-checksum](bugs/storage/state-files-trusted-after-checksum.md): Three state files were trusted once their checksum matched
 - [stored-blocks-counted-as-free](bugs/storage/stored-blocks-counted-as-free.md): A restarted holder replayed for minutes beside newer snapshots
 - [superseded-data-directory](bugs/storage/superseded-data-directory.md): A return to superseded data directories forked the chain
 - [transient-full-disk](bugs/storage/transient-full-disk.md): A disk that was full for milliseconds ended the producer
@@ -1041,6 +1092,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [uncertified-blocks-replaced](bugs/storage/uncertified-blocks-replaced.md): Open: a recovery can replace a final block whose data a holder has
 - [unfinished-snapshot-keeps-disk-full](bugs/storage/unfinished-snapshot-keeps-disk-full.md): A holder's own unfinished snapshot kept its disk full
 - [unreadable-handover-sector](bugs/storage/unreadable-handover-sector.md): An unreadable sector in `handovers` ends the node at every start (open)
+- [unreadable-header-files-stop-start](bugs/storage/unreadable-header-files-stop-start.md): Two or three unreadable pages of the header store stopped every start
 - [unreadable-holder-counted-as-copy](bugs/storage/unreadable-holder-counted-as-copy.md): A holder that could not read any block stayed ready
 - [unreadable-identity-sector](bugs/storage/unreadable-identity-sector.md): An unreadable sector in `identity` or `final-certificate` ended every start
 - [unreadable-sector-crash-loop](bugs/storage/unreadable-sector-crash-loop.md): Open: an unreadable sector outside the blocks ends the producer after every start
