@@ -1,9 +1,14 @@
 """The commands of a local cluster must find it after `cluster add` and `cluster remove` have replaced its producers."""
 
+import importlib
+import json
 import shutil
+import sys
 
-from harness import ClusterTestCase, run_command
+from harness import ClusterTestCase, run_command, wait_until
+from known_failure import expect_known_failure
 from payout_case import Row, write_rows
+from python_package import install_wheel
 
 
 class ReplacedProducersTest(ClusterTestCase):
@@ -46,6 +51,32 @@ class ReplacedProducersTest(ClusterTestCase):
         rows_file = self.get_path("rows.csv")
         options = write_rows(rows_file, [Row("a", 5, 123)]) | {"cluster": client_directory, "timeout": 30}
         self.assertTrue(run_command("payout", rows_file, "--from", 1, **options)["ok"])
+
+    def test_running_client_with_endpoints_follows_replaced_holders(self) -> None:
+        sys.path.insert(0, str(install_wheel(self.get_path("environment"))))
+        package = importlib.import_module("proofledger")
+        cluster = self.workspace.start_cluster(validators=4, provers=1)
+        producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
+        endpoints = [producer["address"] for producer in producers]
+        pinned_client = package.Client(cluster.genesis_file, endpoints=endpoints, timeout_seconds=3)
+        default_client = package.Client(cluster.genesis_file, timeout_seconds=3)
+
+        def find_read_error(client):
+            try:
+                client.load_wallet(1, wallet_seed_file=cluster.directory / "wallet-seed.key").prove_balance()
+            except package.LedgerError as error:
+                return error
+            return None
+
+        wait_until("the client with endpoints proves a balance", lambda: not find_read_error(pinned_client))
+        for index in range(len(endpoints)):
+            cluster.run_command("cluster", "add", "producer")
+            cluster.run_command("cluster", "remove", f"producer-{index}")
+            wait_until("the client without endpoints proves a balance", lambda: not find_read_error(default_client))
+        error = find_read_error(pinned_client)
+        self.assertTrue(error is None or error.is_transient, error)
+        with expect_known_failure("a client keeps the addresses of endpoints in every epoch"):
+            self.assertIsNone(error)
 
     def test_removal_keeps_configured_producer_endpoints(self) -> None:
         cluster = self.workspace.start_cluster(producers=5, validators=4, provers=1)

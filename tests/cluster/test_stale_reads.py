@@ -6,8 +6,9 @@ import shutil
 import tomllib
 from pathlib import Path
 
-from harness import (DEFAULT_BALANCE, ClusterTestCase, Command, flip_bit, format_payment_path, run_command,
-                     send_http_request, wait_until)
+from harness import (DEFAULT_BALANCE, TIMEOUT_SECONDS, ClusterTestCase, Command, flip_bit, format_payment_path,
+                     run_command, send_http_request, wait_until)
+from known_failure import expect_known_failure
 
 PAID_BALANCE = str(DEFAULT_BALANCE - 100)
 
@@ -130,6 +131,24 @@ class SurvivorReadTest(ClusterTestCase):
             cluster.restart_node(name)
         balance = cluster.run_command("wallet", "balance", wallet=1, allow_stale=True)
         self.assertGreaterEqual(int(balance["final_height"]), height)
+
+    def test_only_holder_answers_within_a_timeout_of_1_second_after_a_membership_change(self):
+        cluster = self.workspace.start_cluster(validators=4, provers=1)
+        cluster.run_command("cluster", "add", "validator")
+        height = int(self.assert_payment_applies(cluster)["height"])
+        wait_until("the survivor has the payment",
+                   lambda: cluster.fetch_node_status("producer-0")["finalized_height"] >= height)
+        for node in cluster.list_nodes():
+            if node["name"] != "producer-0":
+                cluster.kill_node(node["name"])
+        options = {"wallet": 1, "allow_stale": True}
+        balance = cluster.run_command("wallet", "balance", timeout=TIMEOUT_SECONDS - 10, **options)
+        self.assertGreaterEqual(int(balance["final_height"]), height)
+        # A command that is descheduled between its connection and its query can succeed, so every attempt must.
+        outputs = (cluster.start_command("wallet", "balance", timeout=1, **options).wait_for_result() for _ in range(9))
+        error = next((output["error"] for output in outputs if not output["ok"]), None)
+        with expect_known_failure("a client waits 1 s for other holders before it takes one holder's hand-over"):
+            self.assertIsNone(error)
 
 
 class DirectoryExportTest(ClusterTestCase):
