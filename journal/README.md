@@ -284,6 +284,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [second-review](reviews/second-review.md): A review of the fixes after version 0.1.0
 - [softened-fault-tests-reviewed](reviews/softened-fault-tests-reviewed.md): Review of softened fault tests
 - [stored-blocks-kept-wallets-and-activations](reviews/stored-blocks-kept-wallets-and-activations.md): Stored blocks in backups, kept wallets, and activations from one peer
+- [survivor-reads-and-single-replicas](reviews/survivor-reads-and-single-replicas.md): A test of stale reads from one survivor, and of commands with one replica
 - [suspensions-future-floors-and-header-tests](reviews/suspensions-future-floors-and-header-tests.md): Suspensions, future view floors, and the tests of lost headers and finality
 - [tests-changed-with-aggregators-and-credits](reviews/tests-changed-with-aggregators-and-credits.md): Review of the tests that changed after `72f63fe7`
 - [tests-loosened-before-0.3](reviews/tests-loosened-before-0.3.md): Eight changes that loosened tests before version 0.3

@@ -53,7 +53,7 @@ Neither were the customer's scale, corporate file formats, imports of earlier st
 
 ## The client's rule for hand-overs
 
-[That rule](../bugs/api/client-takes-lost-handover.md) held with one holder, two holders and one replica, at epochs 1 and 30, and after every holder of the genesis was replaced. Two limits remain, without a test:
+[That rule](../bugs/api/client-takes-lost-handover.md) held with one holder, two holders and one replica, at epochs 1 and 30, and after every holder of the genesis was replaced. Two limits remain, which now have [expected failures](survivor-reads-and-single-replicas.md):
 
 - A command that reaches one holder starts 1 s later, so it fails with `--timeout 1`.
 - A running client with `endpoints` keeps those addresses, and so loses each holder that is replaced. Without them, it followed every change.
