@@ -1,5 +1,6 @@
 import type { Chain } from "../format/chain.js";
 import type { HistoryEvent } from "../history.js";
+import { copyPauses } from "./branch-pauses.js";
 import { checkPermanentAnswers, checkStaleness } from "./answer-checks.js";
 import { checkAccess, checkRetention, checkStatuses } from "./api-checks.js";
 import { type AbandonedBranch, listRestores, selectBranch } from "./branches.js";
@@ -135,6 +136,7 @@ export async function checkHistory(chain: Chain, events: HistoryEvent[], setting
     new Observations(chain, selectBranch(events, endMs, clockSkewMs), clockSkewMs);
   const observations = observeBranch(Infinity);
   const branches = listRestores(events).map((restore) => ({ restore, observations: observeBranch(restore.time_ms) }));
+  for (const branch of branches) copyPauses(observations, branch.observations);
   const validKeys = new Set<string>();
   // Its threads run beside the other checks.
   const signatureCheck = checkSignatures(observations, validKeys, threadCount);
