@@ -1109,6 +1109,7 @@ To add an entry, add only its file, with a `#` title in the first line. `make jo
 - [benchmark-ok-with-missed-targets](bugs/testing/benchmark-ok-with-missed-targets.md): The failure benchmark said `ok` when it missed a target
 - [checker-excused-refusals-before-a-generation](bugs/testing/checker-excused-refusals-before-a-generation.md): The history checker mishandled lost governance changes of format 1
 - [checker-missed-detached-disks](bugs/testing/checker-missed-detached-disks.md): The simulator's checker could not read the blocks of detached disks
+- [checker-replayed-branches-under-old-rules](bugs/testing/checker-replayed-branches-under-old-rules.md): The checker replayed the branch before a restore under the old rules
 - [compaction-test-counts-obsolete-files](bugs/testing/compaction-test-counts-obsolete-files.md): A fault test of the index could wait for ever
 - [deep-search-without-order-tips](bugs/testing/deep-search-without-order-tips.md): A deep model search failed, because it checked progress without order tips
 - [first-fetch-hangs-test](bugs/testing/first-fetch-hangs-test.md): A test of the explorer hung during a restart
